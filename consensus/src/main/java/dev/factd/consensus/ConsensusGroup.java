@@ -1,0 +1,38 @@
+package dev.factd.consensus;
+
+/** One node's replica of a replicated log. Methods do not block, and any thread may call them. */
+public interface ConsensusGroup {
+  /** The result of {@link #getVotingTerm} while the replica has not caught up. */
+  long RECOVERING = Long.MAX_VALUE;
+
+  /**
+   * Appends an entry if this replica still leads in {@code term}. Either the entry is applied here,
+   * after all that were appended before it, or {@link StateMachine#onLeaderStop} is called. The
+   * entry is never stored with another term. The caller bounds the bytes in flight.
+   */
+  void append(long term, byte[] payload);
+
+  /**
+   * Returns a term at least as high as any in which this replica has voted or accepted entries, or
+   * {@link #RECOVERING}. A leader is confirmed when a majority returns at most its term.
+   */
+  long getVotingTerm();
+
+  /** Returns what recovery waits for, or an empty string if the replica has caught up. */
+  String describeRecovery();
+
+  /** Hands leadership to a voter. Does nothing unless this replica leads. */
+  void transferLeadership(int nodeId);
+
+  /**
+   * Starts one step from the current members toward {@code target}: it updates the learners, or
+   * adds one voter after it has caught up, or removes one voter, adding before removing. A leader
+   * that must remove itself transfers its leadership. Does nothing unless this replica leads and
+   * the previous step has been reported through {@link StateMachine#onMembersChange} or has failed.
+   * The caller repeats the call until the members equal {@code target}.
+   */
+  void changeMembers(Members target);
+
+  /** Stops the replica and deletes its data. The state machine gets no further calls. */
+  void destroy();
+}

@@ -1,0 +1,49 @@
+package dev.factd.consensus;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** Consumes a replicated log. All methods but {@link #readSnapshot} run on the group's executor. */
+public interface StateMachine {
+  /** Applies a committed entry. Indexes increase, with gaps. Nobody modifies {@code payload}. */
+  void applyEntry(long logIndex, long term, byte[] payload);
+
+  /**
+   * This replica leads, has committed an entry in {@code term} and has applied all earlier entries.
+   * Called at most once for a term, after {@link #onCaughtUp} and {@link #onMembersChange}.
+   */
+  void onLeaderStart(long term);
+
+  /** Leadership has ended. Entries that were appended may still be applied. */
+  void onLeaderStop();
+
+  /**
+   * Reports the committed members: at the start, after a snapshot is loaded, and on each change.
+   */
+  void onMembersChange(Members members);
+
+  /**
+   * The replica has rejoined: it has applied the last index that a confirmed leader had after this
+   * replica was opened. Called once.
+   */
+  void onCaughtUp();
+
+  /** Captures the state after the entries applied so far. At most one capture is open at a time. */
+  Snapshot captureSnapshot();
+
+  /**
+   * Decodes a snapshot on a background thread, without touching the live state.
+   *
+   * @return the action that replaces the live state; it runs on the group's executor
+   */
+  Runnable readSnapshot(InputStream input) throws IOException;
+
+  /** A captured state. One background thread writes it at most once, and always closes it. */
+  interface Snapshot extends AutoCloseable {
+    void writeTo(OutputStream output) throws IOException;
+
+    @Override
+    void close();
+  }
+}

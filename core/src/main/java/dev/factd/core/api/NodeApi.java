@@ -1,0 +1,73 @@
+package dev.factd.core.api;
+
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanEvidenceResponse;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The handlers behind every client interface, as {@code factd.proto} documents them. Any thread may
+ * call them, and none blocks. They validate their requests and bound their queues. Every future
+ * completes within a bounded time, on an event loop, with a response or a {@link RequestException}.
+ */
+public interface NodeApi {
+  CompletableFuture<WriteResponse> write(WriteRequest request);
+
+  CompletableFuture<GetResponse> getEvidence(GetRequest request);
+
+  CompletableFuture<DefineResponse> define(DefineRequest request);
+
+  /**
+   * Gives {@code sink} exactly one result for each key, in one or more responses, from any thread.
+   * An invalid key or an overload gives a REFUSED result.
+   *
+   * @param executor reads the local replicas after the barrier; the connection's thread is best
+   */
+  void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink);
+
+  CompletableFuture<ExplainResponse> explain(ExplainRequest request);
+
+  CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request);
+
+  CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request);
+
+  Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink);
+
+  CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request);
+
+  CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request);
+
+  Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink);
+
+  /** Fails with UNAVAILABLE until the node has learned the cluster's layout. */
+  CompletableFuture<Topology> getTopology();
+
+  CompletableFuture<NodeStatus> getStatus();
+
+  /** Handles a message from another node. A barrier message is fastest from the node loop. */
+  void receiveMessage(int senderId, PeerMessage message);
+}

@@ -1,0 +1,17 @@
+package dev.factd.core.api;
+
+/** The inbound half of a client's stream. Calls come from one thread at a time. */
+public interface Session<T> {
+  void receiveRequest(T request);
+
+  /** The stream has ended, for any reason. Repeated calls do nothing. */
+  void close();
+
+  /** The outbound half. Any thread may call it, concurrently too, and it must not block. */
+  interface Sink<R> {
+    void sendResponse(R response);
+
+    /** Ends the stream with an error. */
+    void fail(RequestException error);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.factd.protocol;
+
+/** The size limits of the API. A request past one is refused with INVALID_ARGUMENT. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+  public static final int MAX_PARAMETER_BYTES = 64 << 10;
+  public static final int MAX_DIRECT_INPUT_COUNT = 16_384;
+
+  /** Keys, changes, conditions or definitions in one request. */
+  public static final int MAX_BATCH_COUNT = 16_384;
+
+  /** The encoded size of one write or define request. */
+  public static final int MAX_REQUEST_BYTES = 8 << 20;
+
+  /** The encoded size of any gRPC message, in either direction. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  public static final int MAX_WAIT_MILLIS = 300_000;
+
+  private Limits() {}
+}

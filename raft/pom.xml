@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.factd</groupId>
+    <artifactId>factd-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>factd-raft</artifactId>
+  <description>The replicated log, on SOFAJRaft.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-transport</artifactId>
+    </dependency>
+  </dependencies>
+</project>
