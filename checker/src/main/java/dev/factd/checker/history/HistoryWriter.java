@@ -1,0 +1,201 @@
+package dev.factd.checker.history;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Appends events to a new file in a history directory. Thread-safe; use one for each busy thread to
+ * avoid contention. A killed process loses the events since the last {@link #flush}.
+ */
+public final class HistoryWriter implements AutoCloseable {
+  private static final int BLOCK_BYTES = 64 * 1024;
+  private static final int MAX_FIXED_FIELD_BYTES = 160;
+  private static final int MAX_INPUT_BYTES = 24;
+
+  // Not a FileChannel: interrupting a thread would close it.
+  private final OutputStream output;
+  private final long baseNanos = System.nanoTime();
+  private ByteBuffer buffer = allocateBlock(BLOCK_BYTES);
+
+  /**
+   * Creates a file with a unique name that starts with {@code name}.
+   *
+   * @param clockId equal for exactly those processes whose {@link System#nanoTime} is comparable,
+   *     that is, for the processes of one boot of one machine
+   */
+  public HistoryWriter(Path directory, String name, long clockId) {
+    try {
+      Files.createDirectories(directory);
+      Path file = Files.createTempFile(directory, name + "-", Format.FILE_SUFFIX);
+      output = new FileOutputStream(file.toFile());
+      ByteBuffer header =
+          ByteBuffer.allocate(Format.FILE_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      output.write(header.putLong(Format.MAGIC).putLong(clockId).putLong(baseNanos).array());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot create a history file in " + directory, e);
+    }
+  }
+
+  public synchronized void append(Event event) {
+    int inputCount = event instanceof Event.Attempt attempt ? attempt.inputs().size() : 0;
+    int maxBytes = MAX_FIXED_FIELD_BYTES + inputCount * MAX_INPUT_BYTES;
+    if (buffer.remaining() < maxBytes) {
+      flush();
+      if (buffer.remaining() < maxBytes) {
+        buffer = allocateBlock(maxBytes);
+      }
+    }
+    switch (event) {
+      case Event.Lookup lookup -> putLookup(lookup);
+      case Event.Notice notice -> putNotice(notice);
+      case Event.Attempt attempt -> putAttempt(attempt);
+      case Event.Write write -> putWrite(write);
+      case Event.EvidenceRead read -> {
+        putTag(Format.EVIDENCE_READ, read.evidence());
+        putNumber(read.node());
+        putInterval(read.startNanos(), read.endNanos());
+        putValue(read.version(), read.digest());
+      }
+      case Event.Subscription subscription -> {
+        putTag(Format.SUBSCRIPTION, subscription.subscriber());
+        putTime(subscription.createdNanos());
+      }
+      case Event.Fault fault -> {
+        putTag(Format.FAULT, fault.target());
+        putEnum(fault.kind());
+        putInterval(fault.startNanos(), fault.endNanos());
+      }
+      case Event.FinalFact state -> {
+        putTag(Format.FINAL_FACT, state.fact());
+        putEnum(state.status());
+        putValue(state.version(), state.digest());
+      }
+      case Event.FinalEvidence state -> {
+        putTag(Format.FINAL_EVIDENCE, state.evidence());
+        putValue(state.version(), state.digest());
+      }
+    }
+  }
+
+  /** Hands the buffered events to the operating system, so that they survive SIGKILL. */
+  public synchronized void flush() {
+    int payloadBytes = buffer.position() - Format.BLOCK_HEADER_BYTES;
+    if (payloadBytes == 0) {
+      return;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.slice(Format.BLOCK_HEADER_BYTES, payloadBytes));
+    buffer.putInt(0, payloadBytes).putInt(Integer.BYTES, (int) checksum.getValue());
+    try {
+      output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot append to a history file", e);
+    }
+    buffer.position(Format.BLOCK_HEADER_BYTES);
+  }
+
+  @Override
+  public synchronized void close() {
+    try (output) {
+      flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot close a history file", e);
+    }
+  }
+
+  private static ByteBuffer allocateBlock(int payloadBytes) {
+    return ByteBuffer.allocate(Format.BLOCK_HEADER_BYTES + payloadBytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .position(Format.BLOCK_HEADER_BYTES);
+  }
+
+  private void putWrite(Event.Write write) {
+    putTag(Format.WRITE, write.evidence());
+    buffer.putLong(write.digest());
+    putNumber(write.client());
+    putNumber(write.sequence());
+    putNumber(write.node());
+    putInterval(write.sendNanos(), write.endNanos());
+    putEnum(write.outcome());
+    putNumber(write.revision());
+  }
+
+  private void putLookup(Event.Lookup lookup) {
+    putTag(Format.LOOKUP, lookup.fact());
+    putNumber(lookup.node());
+    putInterval(lookup.startNanos(), lookup.endNanos());
+    putEnum(lookup.status());
+    putValue(lookup.version(), lookup.digest());
+    putNumber(lookup.knownRevision());
+    putNumber(lookup.knownVersion());
+  }
+
+  private void putNotice(Event.Notice notice) {
+    putTag(Format.NOTICE, notice.fact());
+    putNumber(notice.subscriber());
+    putTime(notice.receiveNanos());
+    putNumber(notice.version());
+    putNumber(notice.revision());
+    putNumber(notice.isUnchanged() ? 1 : 0);
+  }
+
+  private void putAttempt(Event.Attempt attempt) {
+    putTag(Format.ATTEMPT, attempt.fact());
+    Event.Lease lease = attempt.lease();
+    putNumber(lease.worker());
+    putNumber(lease.node());
+    putNumber(lease.term());
+    putNumber(lease.counter());
+    putNumber(lease.timeoutMs());
+    putTime(lease.receiveNanos());
+    putNumber(attempt.inputs().size());
+    for (Event.Input input : attempt.inputs()) {
+      putNumber(input.isFact() ? ~input.id() : input.id());
+      putValue(input.version(), input.digest());
+    }
+    buffer.putLong(attempt.digest());
+    putInterval(attempt.sendNanos(), attempt.endNanos());
+    putEnum(attempt.outcome());
+    putNumber(attempt.version());
+    putNumber(attempt.knownRevision());
+  }
+
+  private void putTag(byte tag, int id) {
+    buffer.put(tag);
+    putNumber(id);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // A history is read by the build that wrote it.
+  private void putEnum(Enum<?> value) {
+    putNumber(value.ordinal());
+  }
+
+  private void putValue(long version, long digest) {
+    putNumber(version);
+    buffer.putLong(digest);
+  }
+
+  private void putInterval(long startNanos, long endNanos) {
+    putTime(startNanos);
+    putNumber(endNanos - startNanos);
+  }
+
+  private void putTime(long nanos) {
+    putNumber(nanos - baseNanos);
+  }
+
+  private void putNumber(long value) {
+    long bits = (value << 1) ^ (value >> 63);
+    for (; (bits & ~0x7FL) != 0; bits >>>= 7) {
+      buffer.put((byte) (bits | 0x80));
+    }
+    buffer.put((byte) bits);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.factd.checker.history;
+
+/**
+ * Times of a history that has been read. The high bits of each time identify its clock, so sorting
+ * groups times by clock, and times of different clocks are never ordered by {@link #isBefore}.
+ */
+public final class Times {
+  private static final int CLOCK_SHIFT = 51;
+  private static final long ORIGIN_NANOS = 1L << (CLOCK_SHIFT - 1);
+
+  private Times() {}
+
+  static long getOrigin(int clockIndex) {
+    return ((long) clockIndex << CLOCK_SHIFT) + ORIGIN_NANOS;
+  }
+
+  public static boolean isSameClock(long first, long second) {
+    return first >>> CLOCK_SHIFT == second >>> CLOCK_SHIFT;
+  }
+
+  /** Returns whether {@code first} is known to be earlier than {@code second}. */
+  public static boolean isBefore(long first, long second) {
+    return first < second && isSameClock(first, second);
+  }
+
+  /** Formats a time as seconds since the first history file of its clock was created. */
+  public static String formatTime(long time) {
+    int clockIndex = (int) (time >>> CLOCK_SHIFT);
+    String seconds = "%.6fs".formatted((time - getOrigin(clockIndex)) / 1e9);
+    return clockIndex == 0 ? seconds : seconds + "@clock" + clockIndex;
+  }
+}
