@@ -1,0 +1,238 @@
+package dev.factd.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A child JVM with the current java binary and class path. Unless it is detached, it ends when this
+ * JVM ends. Thread-safe.
+ */
+public final class JavaProcess implements AutoCloseable {
+  private static final int LOG_TAIL_BYTES = 4096;
+
+  /** A paused child cannot notice its parent's exit, so a shutdown hook kills it. */
+  private static final Set<Process> ATTACHED_PROCESSES = ConcurrentHashMap.newKeySet();
+
+  static {
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> ATTACHED_PROCESSES.forEach(Process::destroyForcibly)));
+  }
+
+  private final Process process;
+  private final Path logFile;
+  private volatile boolean isPaused;
+  private double cpuSeconds;
+  private long peakRssBytes;
+
+  private JavaProcess(Process process, Path logFile) {
+    this.process = process;
+    this.logFile = logFile;
+  }
+
+  /** Standard output and standard error are appended to {@code logFile}. */
+  public static Builder builder(String mainClass, Path logFile) {
+    return new Builder(mainClass, logFile);
+  }
+
+  /** Describes a process. {@link #start} may be called again, to restart it. */
+  public static final class Builder {
+    private final String mainClass;
+    private final Path logFile;
+    private final List<String> arguments = new ArrayList<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private final Map<String, String> environment = new HashMap<>();
+    private JvmProfile profile = JvmProfile.CLIENT;
+    private boolean isDetached;
+
+    private Builder(String mainClass, Path logFile) {
+      this.mainClass = mainClass;
+      this.logFile = logFile;
+    }
+
+    public Builder addArguments(List<String> values) {
+      arguments.addAll(values);
+      return this;
+    }
+
+    public Builder addArguments(String... values) {
+      return addArguments(List.of(values));
+    }
+
+    /** These follow the options of the profile, and so override them. */
+    public Builder addJvmOptions(List<String> values) {
+      jvmOptions.addAll(values);
+      return this;
+    }
+
+    public Builder putEnvironment(String name, String value) {
+      environment.put(name, value);
+      return this;
+    }
+
+    /** The default is {@link JvmProfile#CLIENT}. */
+    public Builder setProfile(JvmProfile value) {
+      profile = value;
+      return this;
+    }
+
+    /** A detached process keeps running after this JVM ends. */
+    public Builder setDetached(boolean value) {
+      isDetached = value;
+      return this;
+    }
+
+    public JavaProcess start() throws IOException {
+      List<String> command = new ArrayList<>();
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.addAll(profile.readOptions());
+      command.addAll(jvmOptions);
+      if (!isDetached) {
+        command.add(ChildMain.class.getName());
+        command.add(Long.toString(ProcessHandle.current().pid()));
+      }
+      command.add(mainClass);
+      command.addAll(arguments);
+      Files.createDirectories(logFile.toAbsolutePath().getParent());
+      ProcessBuilder builder =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+      // As a variable, the class path keeps the command line short enough for ProcessHandle.Info.
+      builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+      builder.environment().putAll(environment);
+      Process process = builder.start();
+      if (!isDetached) {
+        ATTACHED_PROCESSES.add(process);
+        var _ = process.onExit().thenAccept(ATTACHED_PROCESSES::remove);
+      }
+      return new JavaProcess(process, logFile);
+    }
+  }
+
+  public long getPid() {
+    return process.pid();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** The pipe to the standard input of the process. */
+  public OutputStream getStandardInput() {
+    return process.getOutputStream();
+  }
+
+  /** Returns whether the process exited within {@code timeout}. */
+  public boolean waitForExit(Duration timeout) throws InterruptedException {
+    return process.waitFor(timeout);
+  }
+
+  /** The process must have exited. */
+  public int getExitCode() {
+    return process.exitValue();
+  }
+
+  /** Sends SIGKILL and waits for the exit. Does nothing if the process has exited. */
+  public void kill() {
+    sampleUsage();
+    process.destroyForcibly().onExit().join();
+    isPaused = false;
+  }
+
+  /** Sends SIGTERM, then SIGKILL if the process has not exited after {@code timeout}. */
+  public void stop(Duration timeout) throws IOException, InterruptedException {
+    sampleUsage();
+    process.destroy();
+    if (isPaused) {
+      resume();
+    }
+    if (!process.waitFor(timeout)) {
+      kill();
+    }
+  }
+
+  /** Sends SIGSTOP. Does nothing if the process has exited. */
+  public void pause() throws IOException {
+    sendSignal("STOP");
+    isPaused = true;
+  }
+
+  /** Sends SIGCONT. Does nothing if the process has exited. */
+  public void resume() throws IOException {
+    sendSignal("CONT");
+    isPaused = false;
+  }
+
+  /** User and system time. After the exit, the last value that was sampled. */
+  public synchronized double getCpuSeconds() {
+    sampleUsage();
+    return cpuSeconds;
+  }
+
+  /** After the exit, the last value that was sampled. 0 on a system without /proc. */
+  public synchronized long getPeakRssBytes() {
+    sampleUsage();
+    return peakRssBytes;
+  }
+
+  /** Returns the end of the log, for error messages. */
+  public String readLogTail() {
+    try (RandomAccessFile file = new RandomAccessFile(logFile.toFile(), "r")) {
+      long length = file.length();
+      byte[] tail = new byte[(int) Math.min(length, LOG_TAIL_BYTES)];
+      file.seek(length - tail.length);
+      file.readFully(tail);
+      return new String(tail, UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private void sendSignal(String signal) throws IOException {
+    if (!process.isAlive()) {
+      return;
+    }
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid()).start();
+    if (kill.onExit().join().exitValue() != 0 && process.isAlive()) {
+      throw new IOException("Cannot send SIG" + signal + " to process " + getPid());
+    }
+  }
+
+  private synchronized void sampleUsage() {
+    if (!process.isAlive()) {
+      return;
+    }
+    process.info().totalCpuDuration().ifPresent(total -> cpuSeconds = total.toNanos() / 1e9);
+    try {
+      for (String line : Files.readAllLines(Path.of("/proc/" + getPid() + "/status"))) {
+        if (line.startsWith("VmHWM:")) {
+          peakRssBytes = Long.parseLong(line.replaceAll("\\D", "")) * 1024;
+        }
+      }
+    } catch (IOException _) {
+      // The process has just exited, or the system has no /proc: the last sample stands.
+    }
+  }
+}

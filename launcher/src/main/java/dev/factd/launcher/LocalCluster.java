@@ -1,0 +1,275 @@
+package dev.factd.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of real node processes on loopback. Node i keeps its data in {@code node-i} and its log
+ * in {@code node-i.log}, under one directory that the caller deletes. Thread-safe.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.builder(directory).setNodeCount(3).start()) {
+ *   cluster.waitUntilReady(Duration.ofMinutes(1));
+ *   cluster.waitForRootLeader(Duration.ofMinutes(1)).kill();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String MAIN_CLASS = "dev.factd.cli.Main";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final PortBlock ports;
+  private final List<LocalNode> nodes;
+
+  private LocalCluster(PortBlock ports, List<LocalNode> nodes) {
+    this.ports = ports;
+    this.nodes = nodes;
+  }
+
+  public static Builder builder(Path directory) {
+    return new Builder(directory);
+  }
+
+  /** The default is three nodes on free ports, with fault injection and without HTTP. */
+  public static final class Builder {
+    private final Path directory;
+    private final List<String> serverArguments = new ArrayList<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private int nodeCount = 3;
+    private int basePort;
+    private boolean isHttpEnabled;
+    private boolean isDetached;
+
+    private Builder(Path directory) {
+      this.directory = directory.toAbsolutePath().normalize();
+    }
+
+    public Builder setNodeCount(int value) {
+      checkArgument(
+          value >= 1 && value <= PortBlock.MAX_NODE_COUNT,
+          "The node count must be from 1 to %s, but is %s",
+          PortBlock.MAX_NODE_COUNT,
+          value);
+      nodeCount = value;
+      return this;
+    }
+
+    /** Adds flags of {@code factd server}, such as {@code "--replicas", "3"}. */
+    public Builder addServerArguments(String... values) {
+      serverArguments.addAll(List.of(values));
+      return this;
+    }
+
+    public Builder addJvmOptions(String... values) {
+      jvmOptions.addAll(List.of(values));
+      return this;
+    }
+
+    /** Node i gets gRPC port base + i, peer port base + 100 + i and HTTP port base + 200 + i. */
+    public Builder setBasePort(int value) {
+      basePort = value;
+      return this;
+    }
+
+    public Builder setHttpEnabled(boolean value) {
+      isHttpEnabled = value;
+      return this;
+    }
+
+    /** Detached nodes keep running after this JVM ends, and have no fault injection. */
+    public Builder setDetached(boolean value) {
+      isDetached = value;
+      return this;
+    }
+
+    /** Starts the processes. Does not wait until they are ready. */
+    public LocalCluster start() throws IOException {
+      Files.createDirectories(directory);
+      PortBlock ports =
+          basePort == 0 ? PortBlock.reserveAny(nodeCount) : PortBlock.reserve(basePort, nodeCount);
+      LocalCluster cluster =
+          new LocalCluster(
+              ports,
+              IntStream.range(0, nodeCount)
+                  .mapToObj(nodeId -> new LocalNode(nodeId, ports, this))
+                  .toList());
+      try {
+        for (LocalNode node : cluster.nodes) {
+          node.restart();
+        }
+        return cluster;
+      } catch (IOException e) {
+        cluster.close();
+        throw e;
+      }
+    }
+
+    Path getDirectory() {
+      return directory;
+    }
+
+    JavaProcess.Builder describeProcess(
+        int nodeId, PortBlock ports, Path dataDirectory, Path logFile) {
+      String nodeAddresses =
+          IntStream.range(0, nodeCount)
+              .mapToObj(
+                  id ->
+                      "%s=%s:%s:%s"
+                          .formatted(
+                              id, PortBlock.HOST, ports.getClientPort(id), ports.getPeerPort(id)))
+              .collect(joining(","));
+      JavaProcess.Builder process =
+          JavaProcess.builder(MAIN_CLASS, logFile)
+              .setProfile(JvmProfile.NODE)
+              .setDetached(isDetached)
+              .addJvmOptions(jvmOptions)
+              .addArguments("server", "--node-id", Integer.toString(nodeId))
+              .addArguments("--data-directory", dataDirectory.toString(), "--nodes", nodeAddresses)
+              .addArguments(serverArguments);
+      if (isHttpEnabled) {
+        process.addArguments("--http-port", Integer.toString(ports.getHttpPort(nodeId)));
+      }
+      if (!isDetached) {
+        process.addArguments("--enable-fault-injection");
+      }
+      return process;
+    }
+  }
+
+  /** Indexed by node id. */
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  public LocalNode getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** host:port of each node's gRPC API, indexed by node id. */
+  public List<String> getEndpoints() {
+    return nodes.stream().map(LocalNode::getEndpoint).toList();
+  }
+
+  /** Waits until every node is ready and knows a leader of every group. */
+  public void waitUntilReady(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    waitUntilReady(nodes, timeout);
+  }
+
+  /**
+   * Waits until each of {@code expectedNodes} is ready and knows a leader of every group.
+   *
+   * @throws IOException if one of them has exited
+   */
+  public void waitUntilReady(List<LocalNode> expectedNodes, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (LocalNode node : expectedNodes) {
+      while (node.fetchStatus().filter(LocalCluster::isReady).isEmpty()) {
+        checkAlive(expectedNodes);
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new TimeoutException(
+              "Node %s is not ready after %s s. %s"
+                  .formatted(node.getId(), timeout.toSeconds(), describeLog(node)));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Returns the answering node that leads the root group in the highest term, if any. */
+  public Optional<LocalNode> findRootLeader() {
+    return nodes.stream()
+        .flatMap(node -> node.fetchStatus().stream())
+        .filter(status -> status.getRoot().getIsLeader())
+        .max(Comparator.comparingLong(status -> status.getRoot().getTerm()))
+        .map(status -> getNode(status.getTopology().getNodeId()));
+  }
+
+  public LocalNode waitForRootLeader(Duration timeout)
+      throws InterruptedException, TimeoutException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      Optional<LocalNode> leader = findRootLeader();
+      if (leader.isPresent()) {
+        return leader.get();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new TimeoutException("No root leader after " + timeout.toSeconds() + " s");
+  }
+
+  /** Drops peer messages between {@code nodeIds} and the other nodes. Partitions accumulate. */
+  public void partition(Collection<Integer> nodeIds) throws IOException {
+    partitionOneWay(nodeIds);
+    partitionOneWay(getOtherNodeIds(nodeIds));
+  }
+
+  /** Drops peer messages from {@code senderIds} to the other nodes, but not in reverse. */
+  public void partitionOneWay(Collection<Integer> senderIds) throws IOException {
+    for (int senderId : senderIds) {
+      getNode(senderId).getFaultFile().dropMessagesTo(getOtherNodeIds(senderIds));
+    }
+  }
+
+  /** Ends all partitions. Delays and full disks stay. */
+  public void healPartitions() throws IOException {
+    for (LocalNode node : nodes) {
+      node.getFaultFile().deliverAllMessages();
+    }
+  }
+
+  /** Ends all partitions, delays and full disks. */
+  public void heal() throws IOException {
+    healPartitions();
+    for (LocalNode node : nodes) {
+      node.setDelayMillis(0);
+      node.setDiskFull(false);
+    }
+  }
+
+  /** Kills every node. The files stay. */
+  @Override
+  public void close() throws IOException {
+    nodes.forEach(LocalNode::kill);
+    ports.close();
+  }
+
+  private List<Integer> getOtherNodeIds(Collection<Integer> nodeIds) {
+    return nodes.stream().map(LocalNode::getId).filter(id -> !nodeIds.contains(id)).toList();
+  }
+
+  private static boolean isReady(NodeStatus status) {
+    return status.getIsReady()
+        && status.getTopology().hasRootLeader()
+        && status.getTopology().getShardsList().stream().allMatch(ShardInfo::hasLeader);
+  }
+
+  private static void checkAlive(List<LocalNode> expectedNodes) throws IOException {
+    for (LocalNode node : expectedNodes) {
+      if (!node.isAlive()) {
+        throw new IOException(
+            "Node %s exited with status %s. %s"
+                .formatted(node.getId(), node.getProcess().getExitCode(), describeLog(node)));
+      }
+    }
+  }
+
+  private static String describeLog(LocalNode node) {
+    return "The end of " + node.getLogFile() + ":\n" + node.getProcess().readLogTail();
+  }
+}

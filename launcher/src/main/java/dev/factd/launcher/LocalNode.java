@@ -1,0 +1,185 @@
+package dev.factd.launcher;
+
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.NodeStatus;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.commons.io.FileUtils;
+
+/** One node of a {@link LocalCluster}: its process, its files and its faults. Thread-safe. */
+public final class LocalNode {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final int id;
+  private final PortBlock ports;
+  private final Path dataDirectory;
+  private final Path savedDataDirectory;
+  private final Path logFile;
+  private final FaultFile faultFile;
+  private final JavaProcess.Builder processBuilder;
+
+  /** Every process of this node so far. Only the last one may be alive. */
+  private final List<JavaProcess> processes = new CopyOnWriteArrayList<>();
+
+  LocalNode(int id, PortBlock ports, LocalCluster.Builder cluster) {
+    this.id = id;
+    this.ports = ports;
+    Path directory = cluster.getDirectory();
+    dataDirectory = directory.resolve("node-" + id);
+    savedDataDirectory = directory.resolve("node-" + id + ".saved");
+    logFile = directory.resolve("node-" + id + ".log");
+    faultFile = new FaultFile(directory.resolve("faults-" + id + ".properties"));
+    processBuilder = cluster.describeProcess(id, ports, dataDirectory, logFile);
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  /** host:port of the gRPC API. */
+  public String getEndpoint() {
+    return PortBlock.HOST + ":" + ports.getClientPort(id);
+  }
+
+  /** host:port of the HTTP API, if the cluster enables it. */
+  public String getHttpEndpoint() {
+    return PortBlock.HOST + ":" + ports.getHttpPort(id);
+  }
+
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  /** The most recently started process. */
+  public JavaProcess getProcess() {
+    return processes.getLast();
+  }
+
+  public boolean isAlive() {
+    return !processes.isEmpty() && getProcess().isAlive();
+  }
+
+  /** Kills the process if it is alive, and starts a new one. Does not wait until it is ready. */
+  public synchronized void restart() throws IOException {
+    kill();
+    processes.add(processBuilder.start());
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public synchronized void kill() {
+    if (isAlive()) {
+      getProcess().kill();
+    }
+  }
+
+  public synchronized void pause() throws IOException {
+    getProcess().pause();
+  }
+
+  public synchronized void resume() throws IOException {
+    getProcess().resume();
+  }
+
+  /** Kills the node and deletes its data directory. */
+  public synchronized void wipe() throws IOException {
+    kill();
+    FileUtils.deleteDirectory(dataDirectory.toFile());
+  }
+
+  /** Copies the data directory. A running node is paused meanwhile, as if it had crashed. */
+  public synchronized void saveDataDirectory() throws IOException {
+    boolean isRunning = isAlive() && !getProcess().isPaused();
+    FileUtils.deleteDirectory(savedDataDirectory.toFile());
+    if (isRunning) {
+      pause();
+    }
+    try {
+      FileUtils.copyDirectory(dataDirectory.toFile(), savedDataDirectory.toFile());
+    } finally {
+      if (isRunning) {
+        resume();
+      }
+    }
+  }
+
+  /** Kills the node and replaces its data directory by the last saved copy. */
+  public synchronized void restoreDataDirectory() throws IOException {
+    wipe();
+    FileUtils.copyDirectory(savedDataDirectory.toFile(), dataDirectory.toFile());
+  }
+
+  /** Delays every peer message that the node sends. 0 ends the delay. */
+  public void setDelayMillis(int delayMillis) throws IOException {
+    faultFile.setDelayMillis(delayMillis);
+  }
+
+  /** While true, log and snapshot writes fail, and the node exits at the first one. */
+  public void setDiskFull(boolean isDiskFull) throws IOException {
+    faultFile.setDiskFull(isDiskFull);
+  }
+
+  /** Returns empty if the node is down, paused, or does not answer in time. */
+  public Optional<NodeStatus> fetchStatus() {
+    if (!isAlive() || getProcess().isPaused()) {
+      return Optional.empty();
+    }
+    // A new channel has no reconnection backoff from the time when the node was down.
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(getEndpoint(), InsecureChannelCredentials.create()).build();
+    try {
+      return Optional.of(
+          FactdGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(STATUS_TIMEOUT)
+              .getNodeStatus(GetNodeStatusRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException _) {
+      return Optional.empty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  /** The sum over all processes of this node so far. */
+  public double getCpuSeconds() {
+    return processes.stream().mapToDouble(JavaProcess::getCpuSeconds).sum();
+  }
+
+  /** The maximum over all processes of this node so far. */
+  public long getPeakRssBytes() {
+    return processes.stream().mapToLong(JavaProcess::getPeakRssBytes).max().orElse(0);
+  }
+
+  public long getDiskBytes() {
+    return sumFileBytes(dataDirectory.toFile());
+  }
+
+  FaultFile getFaultFile() {
+    return faultFile;
+  }
+
+  /** Unlike Files.walk, java.io.File tolerates files that the node deletes meanwhile. */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    if (children == null) {
+      return file.length();
+    }
+    long byteCount = 0;
+    for (File child : children) {
+      byteCount += sumFileBytes(child);
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.factd.launcher;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The loopback ports of one cluster. Node i has base + i for gRPC, base + 100 + i for peers and
+ * base + 200 + i for HTTP. A listening socket on base + 99 reserves the block against other
+ * clusters, also while nodes are down. Thread-safe.
+ */
+final class PortBlock implements AutoCloseable {
+  static final String HOST = "127.0.0.1";
+  static final int MAX_NODE_COUNT = 99;
+
+  private static final int BLOCK_SIZE = 300;
+
+  // Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
+  private static final int FIRST_PORT = 10_000;
+  private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+
+  private final int basePort;
+  private final ServerSocket reservation;
+
+  private PortBlock(int basePort) throws IOException {
+    this.basePort = basePort;
+    this.reservation = listen(basePort + MAX_NODE_COUNT);
+  }
+
+  /** Reserves any block in which the ports of {@code nodeCount} nodes are free. */
+  static PortBlock reserveAny(int nodeCount) throws IOException {
+    int firstIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+    for (int i = 0; i < BLOCK_COUNT; i++) {
+      try {
+        return reserve(FIRST_PORT + (firstIndex + i) % BLOCK_COUNT * BLOCK_SIZE, nodeCount);
+      } catch (BindException _) {
+        // The block is in use: try the next one.
+      }
+    }
+    throw new BindException("All " + BLOCK_COUNT + " loopback port blocks are in use");
+  }
+
+  static PortBlock reserve(int basePort, int nodeCount) throws IOException {
+    PortBlock block = new PortBlock(basePort);
+    try {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        listen(block.getClientPort(nodeId)).close();
+        listen(block.getPeerPort(nodeId)).close();
+        listen(block.getHttpPort(nodeId)).close();
+      }
+      return block;
+    } catch (IOException e) {
+      block.close();
+      throw e;
+    }
+  }
+
+  int getClientPort(int nodeId) {
+    return basePort + nodeId;
+  }
+
+  int getPeerPort(int nodeId) {
+    return basePort + 100 + nodeId;
+  }
+
+  int getHttpPort(int nodeId) {
+    return basePort + 200 + nodeId;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reservation.close();
+  }
+
+  private static ServerSocket listen(int port) throws IOException {
+    try {
+      return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
+    } catch (BindException e) {
+      throw new BindException("Cannot listen on " + HOST + ":" + port + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.factd.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JavaProcessTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+
+  /** Prints its pid and its arguments, then exits with the first byte of standard input. */
+  static final class EchoMain {
+    static void main(String[] arguments) throws IOException {
+      System.out.println(ProcessHandle.current().pid() + " " + String.join("|", arguments));
+      System.exit(System.in.read());
+    }
+  }
+
+  static final class SleepMain {
+    static void main(String[] arguments) throws IOException, InterruptedException {
+      Files.writeString(Path.of(arguments[0]), Long.toString(ProcessHandle.current().pid()));
+      Thread.sleep(Duration.ofMinutes(5));
+    }
+  }
+
+  static final class ParentMain {
+    static void main(String[] arguments) throws IOException, InterruptedException {
+      JavaProcess.builder(SleepMain.class.getName(), Path.of(arguments[0] + ".log"))
+          .addArguments(arguments)
+          .start()
+          .waitForExit(Duration.ofMinutes(5));
+    }
+  }
+
+  @Test
+  void passesArgumentsAndReportsUsage() throws Exception {
+    try (JavaProcess process = startEcho()) {
+      assertThat(process.readLogTail()).isEqualTo(process.getPid() + " a b|c\n");
+      process.kill();
+      assertThat(process.isAlive()).isFalse();
+      assertThat(process.getCpuSeconds()).isPositive();
+      assertThat(process.getPeakRssBytes()).isGreaterThan(1 << 20);
+    }
+  }
+
+  @Test
+  void pausedProcessRunsOnlyAfterResume() throws Exception {
+    try (JavaProcess process = startEcho()) {
+      process.pause();
+      process.getStandardInput().write(7);
+      process.getStandardInput().flush();
+      assertThat(process.waitForExit(Duration.ofMillis(500))).isFalse();
+      process.resume();
+      assertThat(process.waitForExit(TIMEOUT)).isTrue();
+      assertThat(process.getExitCode()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void childExitsWhenParentIsKilled() throws Exception {
+    Path pidFile = Files.createFile(directory.resolve("child.pid"));
+    try (JavaProcess parent =
+        JavaProcess.builder(ParentMain.class.getName(), directory.resolve("parent.log"))
+            .addArguments(pidFile.toString())
+            .start()) {
+      await().atMost(TIMEOUT).until(() -> Files.size(pidFile) > 0);
+      ProcessHandle child =
+          ProcessHandle.of(Long.parseLong(Files.readString(pidFile))).orElseThrow();
+      assertThat(child.info().command()).isPresent();
+      parent.kill();
+      // A zombie counts as alive, but has no command.
+      await().atMost(TIMEOUT).until(() -> child.info().command().isEmpty());
+    }
+  }
+
+  private JavaProcess startEcho() throws IOException {
+    JavaProcess process =
+        JavaProcess.builder(EchoMain.class.getName(), directory.resolve("echo.log"))
+            .setProfile(JvmProfile.NODE)
+            .addArguments("a b", "c")
+            .start();
+    await().atMost(TIMEOUT).until(() -> process.readLogTail().endsWith("|c\n"));
+    return process;
+  }
+}
