@@ -1,0 +1,115 @@
+package dev.factd.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The handshake and heartbeats of either end of a connection. Runs on the connection's loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+abstract class Connection extends SimpleChannelInboundHandler<Frame> {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  private static final long READ_TIMEOUT_MILLIS = 4_000;
+  private static final Frame HEARTBEAT = new Frame(Frame.HEARTBEAT_CHANNEL, new byte[0]);
+
+  private final TransportConfig config;
+  private @Nullable Hello peerHello;
+  private boolean isHelloSent;
+
+  Connection(TransportConfig config) {
+    this.config = config;
+  }
+
+  /** The peer is a node of this cluster, and its certificate matches {@code hello}. */
+  abstract void onHello(Channel channel, Hello hello) throws IOException;
+
+  abstract void onFrame(int senderId, Frame frame) throws IOException;
+
+  /** Reports why the connection is about to close. */
+  abstract void onFailure(Channel channel, Throwable cause);
+
+  /** The peer is a node of another cluster, and the connection is about to close. */
+  void onForeignHello(Channel channel, Hello hello) throws IOException {}
+
+  final void addToPipeline(Channel channel, @Nullable SslContext sslContext) {
+    if (sslContext != null) {
+      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new FrameDecoder(), this);
+    startIdleTimers(channel);
+  }
+
+  /** The timers precede the decoder, so that a large frame that arrives slowly is activity. */
+  static void startIdleTimers(Channel channel) {
+    channel
+        .pipeline()
+        .addFirst(
+            new IdleStateHandler(
+                READ_TIMEOUT_MILLIS, HEARTBEAT_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS));
+  }
+
+  final void sendHello(Channel channel, Lane lane) throws IOException {
+    Hello hello = new Hello(config.clusterId(), config.nodeId(), lane, config.advertisedAddress());
+    channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
+    isHelloSent = true;
+  }
+
+  @Override
+  protected final void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
+    if (!context.channel().isOpen()) {
+      return;
+    }
+    if (peerHello == null) {
+      Hello hello = Hello.decode(frame.payload());
+      verifyHello(context.channel(), hello);
+      onHello(context.channel(), hello);
+      peerHello = hello;
+    } else if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
+      onFrame(peerHello.senderId(), frame);
+    }
+  }
+
+  private void verifyHello(Channel channel, Hello hello) throws IOException {
+    SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
+    if (sslHandler != null) {
+      PeerTls.verifySubject(sslHandler.engine().getSession(), hello.senderId());
+    }
+    if (!hello.clusterId().equals(config.clusterId())) {
+      onForeignHello(channel, hello);
+      throw new ProtocolException(
+          "the peer has cluster id '%s', expected '%s'"
+              .formatted(hello.clusterId(), config.clusterId()));
+    }
+    if (hello.senderId() == config.nodeId()) {
+      throw new ProtocolException("the peer has this node's id " + config.nodeId());
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent idleEvent) {
+      if (idleEvent.state() == IdleState.READER_IDLE) {
+        exceptionCaught(
+            context, new SocketTimeoutException("no data for " + READ_TIMEOUT_MILLIS + " ms"));
+      } else if (isHelloSent && context.channel().isWritable()) {
+        context.writeAndFlush(HEARTBEAT.encode(context.alloc()));
+      }
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    onFailure(context.channel(), cause);
+    // Bypasses the TLS close_notify, which would wait behind unsent data.
+    context.pipeline().firstContext().close();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.factd.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+
+/** On the wire: the payload's length in 4 bytes, big-endian, the channel in 1, and the payload. */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+record Frame(int channel, byte[] payload) {
+  static final int HEADER_BYTES = 5;
+  static final int CHANNEL_COUNT = 256;
+  static final int HELLO_CHANNEL = 0;
+  static final int HEARTBEAT_CHANNEL = 1;
+
+  int getEncodedSize() {
+    return HEADER_BYTES + payload.length;
+  }
+
+  ByteBuf writeTo(ByteBuf buffer) {
+    return buffer.writeInt(payload.length).writeByte(channel).writeBytes(payload);
+  }
+
+  ByteBuf encode(ByteBufAllocator allocator) {
+    return writeTo(allocator.ioBuffer(getEncodedSize()));
+  }
+}

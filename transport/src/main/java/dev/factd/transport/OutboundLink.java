@@ -1,0 +1,174 @@
+package dev.factd.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one lane to one peer connected. Its loop owns its state; any thread may call it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures.
+final class OutboundLink {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final long MIN_BACKOFF_MILLIS = 5;
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private final TransportContext transport;
+  private final Peer peer;
+  private final Lane lane;
+  private final EventLoop loop;
+
+  /** Set from the end of the handshake until the connection closes. */
+  private volatile @Nullable SendQueue sendQueue;
+
+  private @Nullable Channel channel;
+  private @Nullable Future<?> reconnectTimer;
+  private long backoffMillis = MIN_BACKOFF_MILLIS;
+  private volatile boolean isClosed;
+
+  OutboundLink(TransportContext transport, Peer peer, Lane lane) {
+    this.transport = transport;
+    this.peer = peer;
+    this.lane = lane;
+    this.loop = lane == Lane.BARRIER ? transport.barrierLoop() : transport.ioLoops().next();
+  }
+
+  void start() {
+    resolveAddress();
+  }
+
+  void sendFrame(Frame frame, long delayNanos) {
+    SendQueue queue = sendQueue;
+    if (queue != null) {
+      queue.addFrame(frame, delayNanos, lane == Lane.BARRIER);
+    }
+  }
+
+  /** Ends the backoff, because the peer is known to be running. */
+  void reconnectNow() {
+    loop.execute(
+        () -> {
+          backoffMillis = MIN_BACKOFF_MILLIS;
+          if (reconnectTimer != null && reconnectTimer.cancel(false)) {
+            resolveAddress();
+          }
+        });
+  }
+
+  void close() {
+    isClosed = true;
+    loop.execute(
+        () -> {
+          if (channel != null) {
+            channel.close();
+          }
+        });
+  }
+
+  /** Name resolution blocks, so it must not run on an event loop. */
+  private void resolveAddress() {
+    InetSocketAddress address = peer.getAddress();
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(address.getHostString(), address.getPort()),
+            Thread::startVirtualThread)
+        .thenAcceptAsync(this::connect, loop);
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (isClosed) {
+      return;
+    }
+    PeerTls tls = transport.config().tls();
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // An ephemeral port must not keep a restarting node from listening on the same number.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel newChannel) {
+                    transport.openChannels().add(newChannel);
+                    new OutboundConnection()
+                        .addToPipeline(newChannel, tls == null ? null : tls.clientContext());
+                  }
+                })
+            .connect(address);
+    channel = attempt.channel();
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            attempt.channel().closeFuture().addListener(_ -> scheduleReconnect());
+          } else {
+            loop.execute(() -> onConnectFailure(address, attempt.cause()));
+          }
+        });
+  }
+
+  private void onConnectFailure(InetSocketAddress address, Throwable cause) {
+    if (address.isUnresolved()) {
+      transport.failureLog().logFailure("to " + address, new IOException("unknown host"));
+    } else if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+      peer.onLaneRefused();
+    }
+    scheduleReconnect();
+  }
+
+  private void scheduleReconnect() {
+    if (sendQueue != null) {
+      sendQueue = null;
+      backoffMillis = 0;
+      peer.onLaneDisconnected();
+    }
+    if (!isClosed) {
+      reconnectTimer = loop.schedule(this::resolveAddress, backoffMillis, TimeUnit.MILLISECONDS);
+      backoffMillis = Math.clamp(backoffMillis * 2, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+    }
+  }
+
+  private final class OutboundConnection extends Connection {
+    OutboundConnection() {
+      super(transport.config());
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) throws IOException {
+      sendHello(context.channel(), lane);
+    }
+
+    @Override
+    void onHello(Channel connectedChannel, Hello hello) throws IOException {
+      if (hello.senderId() != peer.getNodeId()) {
+        throw new ProtocolException(
+            "the peer has node id " + hello.senderId() + ", expected " + peer.getNodeId());
+      }
+      sendQueue = new SendQueue(connectedChannel);
+      peer.onLaneConnected();
+    }
+
+    @Override
+    void onFrame(int senderId, Frame frame) throws IOException {
+      throw new ProtocolException("unexpected frame on channel " + frame.channel());
+    }
+
+    @Override
+    void onFailure(Channel failedChannel, Throwable cause) {
+      transport.failureLog().logFailure("to node " + peer.getNodeId(), cause);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.factd.transport;
+
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes to connect to: those with a configured address, and those that have an inbound
+ * connection, at the address that they advertised. Thread-safe.
+ */
+final class PeerTable {
+  private final TransportContext transport;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> inboundConnectionCounts = new HashMap<>();
+  private final Map<Integer, InetSocketAddress> configuredAddresses = new HashMap<>();
+  private boolean isClosed;
+
+  PeerTable(TransportContext transport) {
+    this.transport = transport;
+  }
+
+  @Nullable Peer getPeer(int nodeId) {
+    return peers.get(nodeId);
+  }
+
+  synchronized void setAddresses(Map<Integer, String> addresses) {
+    configuredAddresses.clear();
+    addresses.forEach(
+        (id, address) -> configuredAddresses.put(id, Addresses.parseAddress(address)));
+    configuredAddresses.remove(transport.config().nodeId());
+    configuredAddresses.forEach(this::connectPeer);
+    peers.keySet().forEach(this::removeIfUnused);
+  }
+
+  synchronized void addInboundConnection(int nodeId, String advertisedAddress) {
+    inboundConnectionCounts.merge(nodeId, 1, Integer::sum);
+    connectPeer(
+        nodeId,
+        configuredAddresses.getOrDefault(nodeId, Addresses.parseAddress(advertisedAddress)));
+    Peer peer = peers.get(nodeId);
+    if (peer != null) {
+      peer.reconnectNow();
+    }
+  }
+
+  synchronized void removeInboundConnection(int nodeId) {
+    inboundConnectionCounts.computeIfPresent(nodeId, (_, count) -> count == 1 ? null : count - 1);
+    removeIfUnused(nodeId);
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    peers.keySet().forEach(this::removePeer);
+  }
+
+  private void connectPeer(int nodeId, InetSocketAddress address) {
+    Peer current = peers.get(nodeId);
+    if (isClosed || (current != null && current.getAddress().equals(address))) {
+      return;
+    }
+    removePeer(nodeId);
+    Peer peer = new Peer(transport, nodeId, address);
+    peers.put(nodeId, peer);
+    peer.start();
+  }
+
+  private void removeIfUnused(int nodeId) {
+    if (!configuredAddresses.containsKey(nodeId) && !inboundConnectionCounts.containsKey(nodeId)) {
+      removePeer(nodeId);
+    }
+  }
+
+  private void removePeer(int nodeId) {
+    Peer peer = peers.remove(nodeId);
+    if (peer != null) {
+      peer.close();
+    }
+  }
+}

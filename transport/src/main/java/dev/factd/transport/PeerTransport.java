@@ -1,0 +1,163 @@
+package dev.factd.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One-way messages between the nodes of a cluster. A node connects to each peer once for each lane,
+ * and sends only on the connections that it opened. Any thread may call any method.
+ */
+public final class PeerTransport implements AutoCloseable {
+  public static final int MAX_PAYLOAD_BYTES = 64 << 20;
+
+  /** Channels range from this to 255. Lower ones carry the handshake and heartbeats. */
+  public static final int FIRST_CHANNEL = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+
+  private final TransportContext context;
+  private final PeerTable peers;
+  private final AtomicReferenceArray<MessageHandler> handlers =
+      new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
+  private volatile @Nullable Channel listeningChannel;
+  private volatile Set<Integer> droppedNodeIds = Set.of();
+  private volatile long delayNanos;
+
+  /**
+   * @param barrierLoop an NIO loop, which the caller shuts down after {@link #close}
+   */
+  public PeerTransport(TransportConfig config, EventLoop barrierLoop) {
+    int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    context =
+        new TransportContext(
+            config,
+            barrierLoop,
+            new MultiThreadIoEventLoopGroup(
+                ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
+            new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true),
+            new CopyOnWriteArrayList<>(),
+            new FailureLog());
+    peers = new PeerTable(context);
+  }
+
+  /** Starts to accept connections. Blocks until the port is bound. */
+  public void start() throws IOException {
+    TransportConfig config = context.config();
+    PeerTls tls = config.tls();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(context.ioLoops())
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    context.openChannels().add(channel);
+                    new InboundConnection(context, peers, handlers)
+                        .addToPipeline(channel, tls == null ? null : tls.serverContext());
+                  }
+                })
+            .bind(config.bindAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on %s: %s"
+              .formatted(config.bindAddress(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    listeningChannel = binding.channel();
+  }
+
+  public int getNodeId() {
+    return context.config().nodeId();
+  }
+
+  /**
+   * Replaces the {@code host:port} addresses of the peers, and connects to them. A node that is not
+   * in the map is reached at its advertised address for as long as it is connected to this one.
+   */
+  public void setPeerAddresses(Map<Integer, String> addresses) {
+    peers.setAddresses(addresses);
+  }
+
+  /** Sets the receiver of a channel. Messages that arrive before that are dropped. */
+  public void setHandler(int channel, MessageHandler handler) {
+    checkChannel(channel);
+    handlers.set(channel, handler);
+  }
+
+  /** Adds a listener for later events. */
+  public void addPeerListener(PeerListener listener) {
+    context.listeners().add(listener);
+  }
+
+  /** Returns whether all lanes to another node are connected. */
+  public boolean isConnected(int nodeId) {
+    Peer peer = peers.getPeer(nodeId);
+    return peer != null && peer.isConnected();
+  }
+
+  /**
+   * Sends a message to another node without blocking. Messages on one lane to one peer stay in
+   * order while the connection lives. The message is dropped if the lane is disconnected or has 128
+   * MiB unsent. The caller must not modify {@code payload} afterwards.
+   */
+  public void send(int nodeId, Lane lane, int channel, byte[] payload) {
+    checkChannel(channel);
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      LOG.error(
+          "Dropped a message of {} bytes on channel {}: the limit is {} bytes",
+          payload.length,
+          channel,
+          MAX_PAYLOAD_BYTES);
+      return;
+    }
+    Peer peer = peers.getPeer(nodeId);
+    if (peer != null && !droppedNodeIds.contains(nodeId)) {
+      peer.getLink(lane).sendFrame(new Frame(channel, payload), delayNanos);
+    }
+  }
+
+  /** Drops later messages to {@code droppedNodeIds}, and delays all others. Connections stay up. */
+  public void injectFaults(Set<Integer> droppedNodeIds, long delayNanos) {
+    this.droppedNodeIds = Set.copyOf(droppedNodeIds);
+    this.delayNanos = delayNanos;
+  }
+
+  /** Closes all sockets and waits for that. Must not be called from an event loop. */
+  @Override
+  public void close() {
+    Channel listener = listeningChannel;
+    if (listener != null) {
+      listener.close().awaitUninterruptibly();
+    }
+    peers.close();
+    context.openChannels().close().awaitUninterruptibly();
+    context.ioLoops().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static void checkChannel(int channel) {
+    if (channel < FIRST_CHANNEL || channel >= Frame.CHANNEL_COUNT) {
+      throw new IllegalArgumentException(
+          "channel " + channel + " is not in the range " + FIRST_CHANNEL + " to 255");
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.factd.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The unsent frames of one connection. Any thread adds frames, and the connection's loop writes all
+ * that have accumulated with one system call.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class SendQueue {
+  /** A frame is dropped if this many bytes are already unsent. */
+  static final long MAX_UNSENT_BYTES = 128 << 20;
+
+  /** Approximates the heap that a queued frame uses besides its bytes. */
+  private static final int FRAME_OVERHEAD_BYTES = 96;
+
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private record Entry(Frame frame, long dueNanos) {}
+
+  private final Channel channel;
+  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unsentByteCount = new AtomicLong();
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final Runnable flushTask = this::flushFrames;
+  private final List<Frame> batch = new ArrayList<>();
+
+  SendQueue(Channel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * @param flushesInline writes before returning, if the caller is the connection's loop
+   */
+  void addFrame(Frame frame, long delayNanos, boolean flushesInline) {
+    if (unsentByteCount.get() >= MAX_UNSENT_BYTES) {
+      return;
+    }
+    unsentByteCount.addAndGet(frame.getEncodedSize() + FRAME_OVERHEAD_BYTES);
+    entries.add(new Entry(frame, System.nanoTime() + delayNanos));
+    if (isFlushScheduled.compareAndSet(false, true)) {
+      if (flushesInline && channel.eventLoop().inEventLoop()) {
+        flushFrames();
+      } else {
+        channel.eventLoop().execute(flushTask);
+      }
+    }
+  }
+
+  private void flushFrames() {
+    isFlushScheduled.set(false);
+    long nowNanos = System.nanoTime();
+    int batchByteCount = 0;
+    Entry entry;
+    while ((entry = entries.peek()) != null && nowNanos - entry.dueNanos() >= 0) {
+      entries.remove();
+      batch.add(entry.frame());
+      batchByteCount += entry.frame().getEncodedSize();
+      if (batchByteCount >= BATCH_BYTES) {
+        writeBatch(batchByteCount);
+        batchByteCount = 0;
+      }
+    }
+    if (batchByteCount > 0) {
+      writeBatch(batchByteCount);
+    }
+    channel.flush();
+    if (entry != null && isFlushScheduled.compareAndSet(false, true)) {
+      channel
+          .eventLoop()
+          .schedule(flushTask, entry.dueNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void writeBatch(int byteCount) {
+    ByteBuf buffer = channel.alloc().ioBuffer(byteCount);
+    for (Frame frame : batch) {
+      frame.writeTo(buffer);
+    }
+    long accountedByteCount = byteCount + (long) batch.size() * FRAME_OVERHEAD_BYTES;
+    batch.clear();
+    channel.write(buffer).addListener(_ -> unsentByteCount.addAndGet(-accountedByteCount));
+  }
+}

@@ -1,0 +1,15 @@
+package dev.factd.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import java.util.List;
+
+/** What all connections of one transport share. Every component is thread-safe. */
+record TransportContext(
+    TransportConfig config,
+    EventLoop barrierLoop,
+    EventLoopGroup ioLoops,
+    ChannelGroup openChannels,
+    List<PeerListener> listeners,
+    FailureLog failureLog) {}

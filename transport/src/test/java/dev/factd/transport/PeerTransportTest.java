@@ -1,0 +1,278 @@
+package dev.factd.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+final class PeerTransportTest {
+  private static final int CHANNEL = 10;
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  private record Message(int senderId, ByteBuffer payload, boolean isOnBarrierLoop) {}
+
+  private final class TestNode implements PeerListener {
+    final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    final int port;
+    final PeerTransport transport;
+
+    TestNode(int nodeId) throws IOException {
+      this(nodeId, findFreePort());
+    }
+
+    TestNode(int nodeId, int port) throws IOException {
+      this.port = port;
+      transport =
+          new PeerTransport(
+              new TransportConfig(
+                  nodeId, "test", new InetSocketAddress(LOOPBACK, port), formatAddress(port), null),
+              loop.next());
+      transport.setHandler(
+          CHANNEL,
+          (senderId, payload) ->
+              messages.add(
+                  new Message(senderId, ByteBuffer.wrap(payload), loop.next().inEventLoop())));
+      transport.addPeerListener(this);
+      nodes.add(this);
+      transport.start();
+    }
+
+    void connectTo(TestNode other) throws InterruptedException {
+      int otherId = other.transport.getNodeId();
+      transport.setPeerAddresses(Map.of(otherId, formatAddress(other.port)));
+      assertThat(events.take()).isEqualTo("connected " + otherId);
+    }
+
+    void close() {
+      nodes.remove(this);
+      transport.close();
+      loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Override
+    public void onPeerConnected(int nodeId) {
+      events.add("connected " + nodeId);
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+      events.add("disconnected " + nodeId);
+    }
+
+    @Override
+    public void onPeerRefused(int nodeId) {
+      events.add("refused " + nodeId);
+    }
+  }
+
+  @AfterEach
+  void closeNodes() {
+    List.copyOf(nodes).forEach(TestNode::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheOrderOfEachSendingThread(Lane lane) throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    int threadCount = 4;
+    int messageCount = 10_000;
+    IntStream.range(0, threadCount)
+        .parallel()
+        .forEach(
+            thread -> {
+              for (int index = 0; index < messageCount; index++) {
+                byte[] payload = ByteBuffer.allocate(8).putInt(thread).putInt(index).array();
+                sender.transport.send(1, lane, CHANNEL, payload);
+              }
+            });
+    int[] expectedIndexes = new int[threadCount];
+    for (int count = 0; count < threadCount * messageCount; count++) {
+      Message message = receiver.messages.take();
+      assertThat(message.senderId()).isZero();
+      assertThat(message.isOnBarrierLoop()).isEqualTo(lane == Lane.BARRIER);
+      int thread = message.payload().getInt();
+      assertThat(message.payload().getInt()).isEqualTo(expectedIndexes[thread]++);
+    }
+  }
+
+  @Test
+  void deliversTheLargestAndTheEmptyPayload() throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    byte[] payload = new byte[PeerTransport.MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(payload);
+    sender.transport.send(1, Lane.BULK, CHANNEL, payload);
+    sender.transport.send(1, Lane.BULK, CHANNEL, new byte[payload.length + 1]);
+    sender.transport.send(1, Lane.BULK, CHANNEL, new byte[0]);
+    assertThat(receiver.messages.take().payload().mismatch(ByteBuffer.wrap(payload))).isEqualTo(-1);
+    assertThat(receiver.messages.take().payload().remaining()).isZero();
+  }
+
+  @Test
+  void answersAnUnknownPeerAtItsAdvertisedAddress() throws Exception {
+    TestNode newNode = new TestNode(7);
+    TestNode oldNode = new TestNode(1);
+    newNode.connectTo(oldNode);
+    assertThat(oldNode.events.take()).isEqualTo("connected 7");
+    oldNode.transport.send(7, Lane.CONTROL, CHANNEL, new byte[] {1});
+    assertThat(newNode.messages.take().senderId()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsARefusalOnceAndReconnectsAfterARestart() throws Exception {
+    TestNode observer = new TestNode(0);
+    TestNode peer = new TestNode(1);
+    observer.connectTo(peer);
+    peer.close();
+    assertThat(observer.events.take()).isEqualTo("disconnected 1");
+    assertThat(observer.events.take()).isEqualTo("refused 1");
+    assertThat(observer.transport.isConnected(1)).isFalse();
+    observer.transport.send(1, Lane.BULK, CHANNEL, new byte[] {1});
+    TestNode restarted = new TestNode(1, peer.port);
+    assertThat(observer.events.take()).isEqualTo("connected 1");
+    observer.transport.send(1, Lane.BULK, CHANNEL, new byte[] {2});
+    assertThat(restarted.messages.take().payload().get()).isEqualTo((byte) 2);
+  }
+
+  @Test
+  void refusesANodeOfAnotherCluster() throws Exception {
+    TestNode node = new TestNode(0);
+    try (Socket socket = new Socket(LOOPBACK, node.port)) {
+      ByteBuffer frames = ByteBuffer.allocate(256);
+      byte[] hello = new Hello("other", 1, Lane.BULK, formatAddress(findFreePort())).encode();
+      frames.putInt(hello.length).put((byte) Frame.HELLO_CHANNEL).put(hello);
+      frames.putInt(0).put((byte) CHANNEL);
+      socket.getOutputStream().write(frames.array(), 0, frames.position());
+      assertThat(readHello(socket).clusterId()).isEqualTo("test");
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(node.messages).isEmpty();
+  }
+
+  @Test
+  void disconnectsASilentPeer() throws Exception {
+    TestNode node = new TestNode(0);
+    try (ServerSocket listener = new ServerSocket(0, 16, LOOPBACK)) {
+      String address = formatAddress(listener.getLocalPort());
+      node.transport.setPeerAddresses(Map.of(1, address));
+      List<Socket> sockets = new ArrayList<>();
+      for (int index = 0; index < Lane.values().length; index++) {
+        Socket socket = listener.accept();
+        sockets.add(socket);
+        byte[] hello = new Hello("test", 1, readHello(socket).lane(), address).encode();
+        DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+        output.writeInt(hello.length);
+        output.writeByte(Frame.HELLO_CHANNEL);
+        output.write(hello);
+      }
+      assertThat(node.events.take()).isEqualTo("connected 1");
+      assertThat(node.events.take()).isEqualTo("disconnected 1");
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void heartbeatsKeepAnIdleConnectionOpen() throws Exception {
+    TestNode node = new TestNode(0);
+    node.connectTo(new TestNode(1));
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(Duration.ofSeconds(30))
+        .until(node.events::isEmpty);
+  }
+
+  @Test
+  void dropsMessagesPastTheByteBound() throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    sender.transport.injectFaults(Set.of(), TimeUnit.SECONDS.toNanos(2));
+    byte[] payload = new byte[(int) (SendQueue.MAX_UNSENT_BYTES / 4)];
+    for (int index = 0; index < 6; index++) {
+      sender.transport.send(1, Lane.BULK, CHANNEL, payload);
+    }
+    for (int index = 0; index < 4; index++) {
+      assertThat(receiver.messages.take().payload().remaining()).isEqualTo(payload.length);
+    }
+    sender.transport.injectFaults(Set.of(), 0);
+    sender.transport.send(1, Lane.BULK, CHANNEL, new byte[1]);
+    assertThat(receiver.messages.take().payload().remaining()).isEqualTo(1);
+  }
+
+  @Test
+  void injectsDropsAndDelaysWithoutReordering() throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    sender.transport.injectFaults(Set.of(1), 0);
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[] {1});
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(100);
+    sender.transport.injectFaults(Set.of(), delayNanos);
+    long startNanos = System.nanoTime();
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[] {2});
+    sender.transport.injectFaults(Set.of(), 0);
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[] {3});
+    assertThat(receiver.messages.take().payload().get()).isEqualTo((byte) 2);
+    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(delayNanos);
+    assertThat(receiver.messages.take().payload().get()).isEqualTo((byte) 3);
+  }
+
+  @Test
+  void namesThePortThatIsInUse() throws Exception {
+    int port = new TestNode(0).port;
+    assertThatThrownBy(() -> new TestNode(1, port)).hasMessageContaining(":" + port);
+  }
+
+  private static Hello readHello(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    int length = input.readInt();
+    assertThat(input.readUnsignedByte()).isEqualTo(Frame.HELLO_CHANNEL);
+    return Hello.decode(input.readNBytes(length));
+  }
+
+  private static String formatAddress(int port) {
+    return LOOPBACK.getHostAddress() + ":" + port;
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
+      return socket.getLocalPort();
+    }
+  }
+}
