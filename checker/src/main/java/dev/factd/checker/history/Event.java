@@ -59,7 +59,7 @@ public sealed interface Event {
     DISK_LOSS,
     /** Throughout the window, the node had no round trip to a majority of root voters. */
     MINORITY,
-    /** Throughout the window, the restarted node could reach no majority that excludes it. */
+    /** Throughout the window, every root majority needed a node that could not yet catch up. */
     RECOVERY_BLOCKED
   }
 
@@ -147,7 +147,10 @@ public sealed interface Event {
       int fact, int subscriber, long receiveNanos, long version, long revision, boolean isUnchanged)
       implements FactEvent {}
 
-  /** A fault on the node or worker process {@code target}. A partition is one event per node. */
+  /**
+   * A fault on the node or worker process {@code target}, or on all nodes for {@link #ANY_NODE}. A
+   * partition is one event for each node on the minority side.
+   */
   record Fault(FaultKind kind, int target, long startNanos, long endNanos) implements Event {}
 
   /** The state of a fact after all writes have ended and the run has waited for convergence. */

@@ -1,0 +1,98 @@
+package dev.factd.checker;
+
+import static dev.factd.checker.Rule.P1_DURABILITY;
+
+import dev.factd.checker.EvidenceTimeline.Version;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.Attempt;
+import dev.factd.checker.history.Event.Lookup;
+import dev.factd.checker.history.Event.Status;
+import dev.factd.checker.history.Event.Write;
+import java.util.HashMap;
+import java.util.Map;
+
+/** P1: nothing that was acknowledged or seen is lost, reordered or replaced by older data. */
+final class DurabilityValidator implements Validator {
+  @Override
+  public void checkFact(FactHistory history) {
+    Event.FinalFact state = history.finalState;
+    if (state != null
+        && state.status() != Status.REFUSED
+        && !history.commits.isEmpty()
+        && state.version() < history.commits.lastKey()) {
+      history.report(
+          P1_DURABILITY,
+          "the final version is older than a commit",
+          state,
+          history.commits.lastEntry().getValue());
+    }
+    if (history.lookups.isEmpty()) {
+      return;
+    }
+    LowerBounds accepted =
+        new LowerBounds(history.acceptedAttempts, Attempt::endNanos, Attempt::version);
+    LowerBounds seen = new LowerBounds(history.lookups, Lookup::endNanos, Lookup::version);
+    for (Lookup lookup : history.lookups) {
+      long minVersion =
+          Math.max(accepted.getBound(lookup.startNanos()), seen.getBound(lookup.startNanos()));
+      if (lookup.status() == Status.NOT_FOUND) {
+        history.report(P1_DURABILITY, "a defined fact was not found", lookup);
+      } else if (lookup.version() < minVersion) {
+        history.report(
+            P1_DURABILITY,
+            "version " + minVersion + " was acknowledged or seen before the lookup began",
+            lookup,
+            String.valueOf(history.commits.get(minVersion)));
+      }
+    }
+  }
+
+  @Override
+  public void checkEvidence(EvidenceHistory history) {
+    checkWriteOrder(history);
+    for (Event event : history.events()) {
+      if (event instanceof Event.EvidenceRead read) {
+        long minRevision = history.run().getAcknowledgedRevision(read.startNanos(), 0);
+        checkRead(history, read, read.version(), minRevision);
+      } else if (event instanceof Event.FinalEvidence state) {
+        checkRead(history, state, state.version(), EvidenceTimeline.FINAL_REVISION);
+      }
+    }
+  }
+
+  private static void checkRead(
+      EvidenceHistory history, Event read, long version, long minRevision) {
+    Version required = history.run().getTimeline(history.evidence()).getVersion(minRevision);
+    if (version < required.revision()) {
+      history.report(P1_DURABILITY, "the read misses an acknowledged write", read, required);
+    }
+  }
+
+  private static void checkWriteOrder(EvidenceHistory history) {
+    TimelineBuilder builder = history.run().createBuilder(history.evidence());
+    Map<Integer, Write> nextWriteByClient = new HashMap<>();
+    for (Write write : builder.getWrites()) {
+      long revision = builder.getRevision(write);
+      if (revision == 0) {
+        continue;
+      }
+      long earlierRevision = history.run().getAcknowledgedRevision(write.sendNanos(), 0);
+      if (revision <= earlierRevision) {
+        history.report(
+            P1_DURABILITY,
+            "the write got revision %d, but revision %d was acknowledged before it was sent"
+                .formatted(revision, earlierRevision),
+            write);
+      }
+      Write next = nextWriteByClient.put(write.client(), write);
+      if (next != null && builder.getRevision(next) < revision) {
+        history.report(
+            P1_DURABILITY,
+            "the write was applied at revision %d, over the client's later write at revision %d"
+                .formatted(revision, builder.getRevision(next)),
+            write,
+            next);
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.factd.checker;
+
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Times;
+import java.util.Arrays;
+import java.util.List;
+
+/** The value of one evidence record at every revision. Immutable. */
+final class EvidenceTimeline {
+  /** The end of a range of revisions that has no end. */
+  static final long NO_REVISION = Long.MAX_VALUE;
+
+  /** A revision after every write. */
+  static final long FINAL_REVISION = NO_REVISION - 1;
+
+  /**
+   * The record's state from {@code revision} until before {@code untilRevision}.
+   *
+   * @param sendNanos when the write of this value was sent
+   * @param nextSendNanos when the first write was sent that did or may have replaced this value
+   * @param alternatives writes that may have been the value instead, for part of the range
+   */
+  record Version(
+      long revision,
+      long untilRevision,
+      long digest,
+      long sendNanos,
+      long nextSendNanos,
+      List<Alternative> alternatives) {}
+
+  /**
+   * A write whose effect nobody saw, which may have been the value before {@code untilRevision}.
+   */
+  record Alternative(Event.Write write, long untilRevision) {}
+
+  // Ascending by revision. The first is the absent record, at revision 0.
+  private final Version[] versions;
+  private final long[] revisions;
+
+  EvidenceTimeline(Version[] versions) {
+    this.versions = versions;
+    revisions = new long[versions.length];
+    Arrays.setAll(revisions, i -> versions[i].revision());
+  }
+
+  Version getVersion(long revision) {
+    int index = Arrays.binarySearch(revisions, revision);
+    return versions[index >= 0 ? index : -index - 2];
+  }
+
+  /** Returns whether {@code version} replaced a written value. */
+  boolean isOverwrite(Version version) {
+    return version.revision() > 0 && version.revision() > revisions[1];
+  }
+
+  long getFirstSendNanos() {
+    return versions.length == 1 ? Times.NEVER : versions[0].nextSendNanos();
+  }
+}
