@@ -28,6 +28,7 @@ final class Faults {
     for (Fault fault : getFaults(kind)) {
       if ((fault.target() == node || fault.target() == Event.ANY_NODE)
           && Times.isBefore(fault.startNanos(), startNanos)
+          && startNanos <= endNanos
           && Times.isBefore(endNanos, fault.endNanos())) {
         return fault;
       }

@@ -62,9 +62,8 @@ final class FenceValidator implements Validator {
     for (Fault pause : history.run.faults.getFaults(FaultKind.WORKER_PAUSE)) {
       if (pause.target() == lease.worker()
           && Times.isBefore(lease.receiveNanos(), pause.endNanos())
-          && Times.isBefore(pause.startNanos(), attempt.sendNanos())) {
-        // A paused worker takes no time stamps, so the lease preceded the pause and the commit
-        // followed it.
+          && Times.isBefore(pause.endNanos(), attempt.sendNanos())) {
+        // A paused worker takes no timestamps, so it held the lease before the pause.
         long lastRenewalNanos = getLastRenewal(history.run.faults, lease, pause);
         if (pause.endNanos() - lastRenewalNanos
             > TimeUnit.MILLISECONDS.toNanos(lease.timeoutMs())) {
