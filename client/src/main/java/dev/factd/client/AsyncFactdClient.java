@@ -1,0 +1,271 @@
+package dev.factd.client;
+
+import com.google.protobuf.ByteString;
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Failures;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.FunctionVersion;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.Put;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanEvidenceResponse;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The asynchronous calls of a {@link FactdClient}. Thread-safe. A future fails with a {@link
+ * FactdException}. It completes on the client's I/O thread, so its callbacks must not block.
+ */
+public final class AsyncFactdClient {
+  private final Cluster cluster;
+  private final LookupPipeline lookups;
+  private final WritePipeline writes;
+  private final UnaryCalls unaryCalls;
+  private final long timeoutNanos;
+
+  AsyncFactdClient(Cluster cluster, ClientOptions options) {
+    this.cluster = cluster;
+    lookups = new LookupPipeline(cluster, options.maxPendingCount());
+    writes = new WritePipeline(cluster, options.maxPendingCount());
+    unaryCalls = new UnaryCalls(cluster, options.maxPendingCount());
+    timeoutNanos = options.timeout().toNanos();
+    List<Cluster.Listener> listeners = List.of(lookups, writes, unaryCalls);
+    cluster.execute(() -> listeners.forEach(cluster::addListener));
+  }
+
+  AsyncFactdClient(AsyncFactdClient client, Duration timeout) {
+    cluster = client.cluster;
+    lookups = client.lookups;
+    writes = client.writes;
+    unaryCalls = client.unaryCalls;
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /**
+   * Applies the changes atomically if the conditions hold. The outcome is APPLIED or
+   * CONDITION_FAILED. The client sets the id.
+   */
+  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+    return writes.submitWrite(request, timeoutNanos);
+  }
+
+  /** Stores an evidence record. The response's revision is its new version. */
+  public CompletableFuture<WriteResponse> put(String key, ByteString value) {
+    return writeChange(createPut(key, value));
+  }
+
+  /** Stores evidence records atomically. */
+  public CompletableFuture<WriteResponse> putAll(Map<String, ByteString> values) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    values.forEach((key, value) -> request.addChanges(createPut(key, value)));
+    return write(request.build());
+  }
+
+  /**
+   * Stores a record if its version is {@code expectedVersion}, where 0 means absent. Otherwise the
+   * outcome is CONDITION_FAILED.
+   */
+  public CompletableFuture<WriteResponse> compareAndSet(
+      String key, long expectedVersion, ByteString value) {
+    return write(
+        WriteRequest.newBuilder()
+            .addChanges(createPut(key, value))
+            .addConditions(Condition.newBuilder().setKey(key).setVersion(expectedVersion))
+            .build());
+  }
+
+  /** Deletes an evidence record. */
+  public CompletableFuture<WriteResponse> delete(String key) {
+    return writeChange(Change.newBuilder().setDeleteEvidence(key));
+  }
+
+  /** Replaces or creates a definition. The fact and its dependents become stale. */
+  public CompletableFuture<WriteResponse> redefine(Definition definition) {
+    return writeChange(Change.newBuilder().setRedefineFact(definition));
+  }
+
+  /** Runs the fact's function again although its inputs are unchanged. */
+  public CompletableFuture<WriteResponse> invalidate(String key) {
+    return writeChange(Change.newBuilder().setInvalidateFact(key));
+  }
+
+  /** Deletes a fact and its definition. */
+  public CompletableFuture<WriteResponse> deleteFact(String key) {
+    return writeChange(Change.newBuilder().setDeleteFact(key));
+  }
+
+  /** Makes the function's facts stale. Only workers with this version repair them. */
+  public CompletableFuture<WriteResponse> setFunctionVersion(String function, int version) {
+    return writeChange(
+        Change.newBuilder()
+            .setSetFunctionVersion(
+                FunctionVersion.newBuilder().setFunction(function).setVersion(version)));
+  }
+
+  /** Limits how long churn coalescing holds writes to keys with a prefix. */
+  public CompletableFuture<WriteResponse> setHoldPolicy(String prefix, Duration maxHold) {
+    return writeChange(
+        Change.newBuilder()
+            .setSetHoldPolicy(
+                HoldPolicy.newBuilder()
+                    .setPrefix(prefix)
+                    .setMaxHoldMs(Math.toIntExact(maxHold.toMillis()))));
+  }
+
+  /** Removes the hold policy of exactly this prefix. */
+  public CompletableFuture<WriteResponse> removeHoldPolicy(String prefix) {
+    return writeChange(
+        Change.newBuilder().setSetHoldPolicy(HoldPolicy.newBuilder().setPrefix(prefix)));
+  }
+
+  /** Reads an evidence record. Its version is 0 if it does not exist. */
+  public CompletableFuture<EvidenceRecord> get(String key) {
+    return getAll(List.of(key)).thenApply(response -> response.getRecords(0));
+  }
+
+  /** Reads evidence records at one revision. */
+  public CompletableFuture<GetResponse> getAll(List<String> keys) {
+    return submitRead(
+        FactdGrpc.getGetMethod(), keys, GetRequest.newBuilder().addAllKeys(keys).build());
+  }
+
+  /** Defines a fact that has no definition. The response lists a key that has a different one. */
+  public CompletableFuture<DefineResponse> define(Definition definition) {
+    return defineAll(List.of(definition));
+  }
+
+  /**
+   * Defines any number of facts, not atomically. The timeout applies to each chunk, and repeating
+   * the call is safe. {@code created_count} omits facts that a retried attempt created.
+   */
+  public CompletableFuture<DefineResponse> defineAll(List<Definition> definitions) {
+    return BulkDefine.defineAll(
+        definitions,
+        chunk -> unaryCalls.submitChange(FactdGrpc.getDefineMethod(), chunk, timeoutNanos));
+  }
+
+  /** Looks up a fact. The status is VALID, STALE, FAILED or NOT_FOUND. */
+  public CompletableFuture<LookupResult> lookup(String key) {
+    return lookup(key, LookupOptions.DEFAULT);
+  }
+
+  /** Looks up a fact, with a wait time or its stale value. */
+  public CompletableFuture<LookupResult> lookup(String key, LookupOptions options) {
+    return lookups.submitLookup(key, options, timeoutNanos);
+  }
+
+  /** Looks up facts independently, and returns the results in key order. */
+  public CompletableFuture<List<LookupResult>> lookupAll(List<String> keys) {
+    return lookupAll(keys, LookupOptions.DEFAULT);
+  }
+
+  /** Looks up facts independently, with a wait time or their stale values. */
+  public CompletableFuture<List<LookupResult>> lookupAll(List<String> keys, LookupOptions options) {
+    return collectResults(keys.stream().map(key -> lookup(key, options)).toList());
+  }
+
+  /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */
+  public CompletableFuture<ExplainResponse> explain(String key) {
+    return submitRead(
+        FactdGrpc.getExplainMethod(),
+        List.of(key),
+        ExplainRequest.newBuilder().setKey(key).build());
+  }
+
+  /** Creates a durable subscription to facts with a key prefix, unless it exists. */
+  public CompletableFuture<SubscribeResponse> subscribe(String name, String prefix) {
+    return unaryCalls.submitChange(
+        FactdGrpc.getSubscribeMethod(),
+        SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build(),
+        timeoutNanos);
+  }
+
+  /** Deletes a subscription and its backlog. */
+  public CompletableFuture<UnsubscribeResponse> unsubscribe(String name) {
+    return unaryCalls.submitChange(
+        FactdGrpc.getUnsubscribeMethod(),
+        UnsubscribeRequest.newBuilder().setName(name).build(),
+        timeoutNanos);
+  }
+
+  /** Reads the topology from one node. */
+  public CompletableFuture<Topology> getTopology() {
+    return unaryCalls.submitRead(
+        FactdGrpc.getGetTopologyMethod(), GetTopologyRequest.getDefaultInstance(), timeoutNanos);
+  }
+
+  /** Reads the status of one node: the pinned one, or else any. */
+  public CompletableFuture<NodeStatus> getNodeStatus() {
+    return unaryCalls.submitRead(
+        FactdGrpc.getGetNodeStatusMethod(),
+        GetNodeStatusRequest.getDefaultInstance(),
+        timeoutNanos);
+  }
+
+  /**
+   * Reads the status of every node, with one attempt of at most 2 s each. A pinned client reports
+   * only its node.
+   */
+  public CompletableFuture<List<NodeReport>> getNodeStatuses() {
+    return NodeReports.readReports(cluster, getTopology(), timeoutNanos);
+  }
+
+  /** Reads one page of a shard's facts. */
+  public CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request) {
+    return unaryCalls.submitRead(FactdGrpc.getScanFactsMethod(), request, timeoutNanos);
+  }
+
+  /** Reads one page of evidence records. */
+  public CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
+    return unaryCalls.submitRead(FactdGrpc.getScanEvidenceMethod(), request, timeoutNanos);
+  }
+
+  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  private <Q, R> CompletableFuture<R> submitRead(
+      MethodDescriptor<Q, R> method, List<String> keys, Q request) {
+    for (String key : keys) {
+      PermanentException error = Failures.validateKey(key);
+      if (error != null) {
+        return CompletableFuture.failedFuture(error);
+      }
+    }
+    return unaryCalls.submitRead(method, request, timeoutNanos);
+  }
+
+  private CompletableFuture<WriteResponse> writeChange(Change.Builder change) {
+    return write(WriteRequest.newBuilder().addChanges(change).build());
+  }
+
+  private static Change.Builder createPut(String key, ByteString value) {
+    return Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(value));
+  }
+}

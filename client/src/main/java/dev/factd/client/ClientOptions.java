@@ -1,0 +1,92 @@
+package dev.factd.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to connect to a cluster. Start with {@link #of}.
+ *
+ * @param endpoints {@code host:port} of one or more nodes; the client discovers the others
+ * @param timeout how long a call is retried; a lookup's wait time is added to it
+ * @param isPinned use the only endpoint for every call, with no discovery and no failover
+ * @param caFile PEM certificates that sign the nodes' certificates; null means plaintext
+ * @param token the bearer token that every call carries
+ * @param maxPendingCount the limit of unfinished calls, for lookups, writes and other calls each
+ */
+public record ClientOptions(
+    List<String> endpoints,
+    Duration timeout,
+    boolean isPinned,
+    @Nullable Path caFile,
+    @Nullable String token,
+    int maxPendingCount) {
+  /** Exceeds the longest hold of a write, which is 16 s. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+  private static final int DEFAULT_MAX_PENDING_COUNT = 1 << 18;
+
+  public ClientOptions {
+    endpoints = List.copyOf(endpoints);
+    checkArgument(!endpoints.isEmpty(), "endpoints must have at least one host:port");
+    for (String endpoint : endpoints) {
+      HostAndPort address = HostAndPort.fromString(endpoint);
+      checkArgument(
+          address.hasPort() && !address.getHost().isEmpty(),
+          "endpoint '%s' must be host:port",
+          endpoint);
+    }
+    checkArgument(
+        !isPinned || endpoints.size() == 1,
+        "a pinned client needs exactly one endpoint, got %s",
+        endpoints);
+    checkArgument(
+        timeout.toMillis() > 0 && timeout.compareTo(MAX_TIMEOUT) <= 0,
+        "timeout must be between 1 ms and 1 day, got %s",
+        timeout);
+    checkArgument(maxPendingCount > 0, "maxPendingCount must be positive, got %s", maxPendingCount);
+  }
+
+  public static ClientOptions of(List<String> endpoints) {
+    return new ClientOptions(
+        endpoints, DEFAULT_TIMEOUT, false, null, null, DEFAULT_MAX_PENDING_COUNT);
+  }
+
+  /** Parses comma-separated endpoints. */
+  public static ClientOptions of(String endpoints) {
+    return of(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(endpoints));
+  }
+
+  public ClientOptions withTimeout(Duration timeout) {
+    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+  }
+
+  public ClientOptions withPinned(boolean isPinned) {
+    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+  }
+
+  public ClientOptions withCaFile(@Nullable Path caFile) {
+    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+  }
+
+  public ClientOptions withToken(@Nullable String token) {
+    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+  }
+
+  public ClientOptions withMaxPendingCount(int maxPendingCount) {
+    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "ClientOptions[endpoints=%s, timeout=%s, isPinned=%s, caFile=%s, maxPendingCount=%d]"
+        .formatted(endpoints, timeout, isPinned, caFile, maxPendingCount);
+  }
+}

@@ -1,0 +1,268 @@
+package dev.factd.client;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import dev.factd.client.internal.Cluster;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanEvidenceResponse;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A client of one cluster, with blocking calls. Thread-safe: share it, because concurrent calls are
+ * batched. A call is retried on other nodes until its timeout, then throws a {@link
+ * FactdException}.
+ */
+public final class FactdClient implements AutoCloseable {
+  private final ClientOptions options;
+  private final Cluster cluster;
+  private final AsyncFactdClient asyncClient;
+
+  private FactdClient(ClientOptions options, Cluster cluster, AsyncFactdClient asyncClient) {
+    this.options = options;
+    this.cluster = cluster;
+    this.asyncClient = asyncClient;
+  }
+
+  /** Starts connecting, and returns at once. Calls wait for the connection. */
+  public static FactdClient connect(ClientOptions options) {
+    Cluster cluster = Cluster.connect(options);
+    return new FactdClient(options, cluster, new AsyncFactdClient(cluster, options));
+  }
+
+  /** Connects to comma-separated {@code host:port} endpoints with the default options. */
+  public static FactdClient connect(String endpoints) {
+    return connect(ClientOptions.of(endpoints));
+  }
+
+  public AsyncFactdClient async() {
+    return asyncClient;
+  }
+
+  /**
+   * Returns a view with another timeout. It shares the connections, so closing either closes both.
+   */
+  public FactdClient withTimeout(Duration timeout) {
+    return new FactdClient(
+        options.withTimeout(timeout), cluster, new AsyncFactdClient(asyncClient, timeout));
+  }
+
+  /**
+   * Applies the changes atomically if the conditions hold. The outcome is APPLIED or
+   * CONDITION_FAILED. The client sets the id.
+   */
+  public WriteResponse write(WriteRequest request) {
+    return cluster.await(() -> asyncClient.write(request));
+  }
+
+  /** Stores an evidence record. The response's revision is its new version. */
+  public WriteResponse put(String key, ByteString value) {
+    return cluster.await(() -> asyncClient.put(key, value));
+  }
+
+  /** Stores evidence records atomically. */
+  public WriteResponse putAll(Map<String, ByteString> values) {
+    return cluster.await(() -> asyncClient.putAll(values));
+  }
+
+  /**
+   * Stores a record if its version is {@code expectedVersion}, where 0 means absent. Otherwise the
+   * outcome is CONDITION_FAILED.
+   */
+  public WriteResponse compareAndSet(String key, long expectedVersion, ByteString value) {
+    return cluster.await(() -> asyncClient.compareAndSet(key, expectedVersion, value));
+  }
+
+  /** Deletes an evidence record. */
+  public WriteResponse delete(String key) {
+    return cluster.await(() -> asyncClient.delete(key));
+  }
+
+  /** Replaces or creates a definition. The fact and its dependents become stale. */
+  public WriteResponse redefine(Definition definition) {
+    return cluster.await(() -> asyncClient.redefine(definition));
+  }
+
+  /** Runs the fact's function again although its inputs are unchanged. */
+  public WriteResponse invalidate(String key) {
+    return cluster.await(() -> asyncClient.invalidate(key));
+  }
+
+  /** Deletes a fact and its definition. */
+  public WriteResponse deleteFact(String key) {
+    return cluster.await(() -> asyncClient.deleteFact(key));
+  }
+
+  /** Makes the function's facts stale. Only workers with this version repair them. */
+  public WriteResponse setFunctionVersion(String function, int version) {
+    return cluster.await(() -> asyncClient.setFunctionVersion(function, version));
+  }
+
+  /** Limits how long churn coalescing holds writes to keys with a prefix. */
+  public WriteResponse setHoldPolicy(String prefix, Duration maxHold) {
+    return cluster.await(() -> asyncClient.setHoldPolicy(prefix, maxHold));
+  }
+
+  /** Removes the hold policy of exactly this prefix. */
+  public WriteResponse removeHoldPolicy(String prefix) {
+    return cluster.await(() -> asyncClient.removeHoldPolicy(prefix));
+  }
+
+  /** Reads an evidence record. Its version is 0 if it does not exist. */
+  public EvidenceRecord get(String key) {
+    return cluster.await(() -> asyncClient.get(key));
+  }
+
+  /** Reads evidence records at one revision. */
+  public GetResponse getAll(List<String> keys) {
+    return cluster.await(() -> asyncClient.getAll(keys));
+  }
+
+  /** Defines a fact that has no definition. The response lists a key that has a different one. */
+  public DefineResponse define(Definition definition) {
+    return cluster.await(() -> asyncClient.define(definition));
+  }
+
+  /**
+   * Defines any number of facts, not atomically. The timeout applies to each chunk, and repeating
+   * the call is safe. {@code created_count} omits facts that a retried attempt created.
+   */
+  public DefineResponse defineAll(List<Definition> definitions) {
+    return cluster.await(() -> asyncClient.defineAll(definitions));
+  }
+
+  /** Looks up a fact. The status is VALID, STALE, FAILED or NOT_FOUND. */
+  public LookupResult lookup(String key) {
+    return cluster.await(() -> asyncClient.lookup(key));
+  }
+
+  /** Looks up a fact, with a wait time or its stale value. */
+  public LookupResult lookup(String key, LookupOptions options) {
+    return cluster.await(() -> asyncClient.lookup(key, options));
+  }
+
+  /** Looks up facts independently, and returns the results in key order. */
+  public List<LookupResult> lookupAll(List<String> keys) {
+    return cluster.await(() -> asyncClient.lookupAll(keys));
+  }
+
+  /** Looks up facts independently, with a wait time or their stale values. */
+  public List<LookupResult> lookupAll(List<String> keys, LookupOptions options) {
+    return cluster.await(() -> asyncClient.lookupAll(keys, options));
+  }
+
+  /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */
+  public ExplainResponse explain(String key) {
+    return cluster.await(() -> asyncClient.explain(key));
+  }
+
+  /** Creates a durable subscription to facts with a key prefix, unless it exists. */
+  public void subscribe(String name, String prefix) {
+    cluster.await(() -> asyncClient.subscribe(name, prefix));
+  }
+
+  /** Deletes a subscription and its backlog. */
+  public void unsubscribe(String name) {
+    cluster.await(() -> asyncClient.unsubscribe(name));
+  }
+
+  /** Reads the topology from one node. */
+  public Topology getTopology() {
+    return cluster.await(asyncClient::getTopology);
+  }
+
+  /** Reads the status of one node: the pinned one, or else any. */
+  public NodeStatus getNodeStatus() {
+    return cluster.await(asyncClient::getNodeStatus);
+  }
+
+  /**
+   * Reads the status of every node, with one attempt of at most 2 s each. A pinned client reports
+   * only its node.
+   */
+  public List<NodeReport> getNodeStatuses() {
+    return cluster.await(asyncClient::getNodeStatuses);
+  }
+
+  /**
+   * Iterates over the facts with a key prefix, in no useful order. The iterator blocks for pages.
+   */
+  public Iterator<ScannedFact> scanFacts(String prefix) {
+    return Iterators.concat(
+        IntStream.range(0, getTopology().getShardsCount())
+            .mapToObj(shard -> scanFacts(shard, prefix))
+            .iterator());
+  }
+
+  /** Iterates over one shard's facts with a key prefix. */
+  public Iterator<ScannedFact> scanFacts(int shard, String prefix) {
+    return new PageIterator<>(
+        cursor -> {
+          ScanFactsRequest request =
+              ScanFactsRequest.newBuilder()
+                  .setShard(shard)
+                  .setPrefix(prefix)
+                  .setCursor(cursor)
+                  .build();
+          ScanFactsResponse page = cluster.await(() -> asyncClient.scanFacts(request));
+          return new PageIterator.Page<>(page.getFactsList(), page.getNextCursor());
+        });
+  }
+
+  /** Iterates over the evidence records with a key prefix, in no useful order. */
+  public Iterator<EvidenceRecord> scanEvidence(String prefix) {
+    return new PageIterator<>(
+        cursor -> {
+          ScanEvidenceRequest request =
+              ScanEvidenceRequest.newBuilder().setPrefix(prefix).setCursor(cursor).build();
+          ScanEvidenceResponse page = cluster.await(() -> asyncClient.scanEvidence(request));
+          return new PageIterator.Page<>(page.getRecordsList(), page.getNextCursor());
+        });
+  }
+
+  /** Starts delivering the notices of an existing subscription, from its durable cursor. */
+  public NoticeConsumer consume(String name, NoticeHandler handler) {
+    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler).start();
+  }
+
+  /**
+   * Subscribes, then delivers every existing fact to {@code factHandler} and every later commit to
+   * {@code noticeHandler}, with no gap. A notice may carry a version that the scan already
+   * returned.
+   */
+  public NoticeConsumer consumeFromCurrentState(
+      String name, String prefix, Consumer<ScannedFact> factHandler, NoticeHandler noticeHandler) {
+    subscribe(name, prefix);
+    Iterator<Runnable> scanSteps =
+        Iterators.transform(scanFacts(prefix), fact -> () -> factHandler.accept(fact));
+    return new NoticeConsumer(cluster, name, scanSteps, noticeHandler).start();
+  }
+
+  public Publisher createPublisher() {
+    return new Publisher(cluster, asyncClient, options.maxPendingCount());
+  }
+
+  /** Fails unfinished calls, stops consumers and closes the connections. */
+  @Override
+  public void close() {
+    cluster.close();
+  }
+}

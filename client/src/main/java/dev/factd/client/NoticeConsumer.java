@@ -1,0 +1,218 @@
+package dev.factd.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Failures;
+import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.NodeStream;
+import dev.factd.client.internal.StreamSet;
+import dev.factd.protocol.Acknowledgement;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.ConsumerHello;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import io.grpc.Status;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers a subscription's notices to a handler, at least once, on the consumer's own thread.
+ *
+ * <p>The I/O thread owns the streams. The queue between the two threads is bounded by the server,
+ * which pauses a shard at 4 MiB unacknowledged, and a stream's batches are dropped when it ends.
+ */
+public final class NoticeConsumer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NoticeConsumer.class);
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
+
+  /** Wakes the consumer's thread. */
+  private static final Delivery WAKEUP = new Delivery(null, NoticeBatch.getDefaultInstance());
+
+  private final Cluster cluster;
+  private final ConsumerHello hello;
+  private final NoticeHandler handler;
+  private final StreamSet<ConsumeStream> streams;
+  private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+  private final AtomicBoolean isAcknowledgementQueued = new AtomicBoolean();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final Thread thread;
+
+  /** By shard. The consumer's thread owns it. */
+  private final Map<Integer, Long> handledVersions = new HashMap<>();
+
+  private volatile boolean isStopping;
+  private volatile @Nullable Throwable failure;
+
+  /**
+   * {@code initialSteps} runs on the consumer's thread, one element at a time, before any notice.
+   */
+  NoticeConsumer(
+      Cluster cluster,
+      String subscription,
+      Iterator<Runnable> initialSteps,
+      NoticeHandler handler) {
+    this.cluster = cluster;
+    this.handler = handler;
+    hello =
+        ConsumerHello.newBuilder()
+            .setSubscription(subscription)
+            .setConsumerId(new SecureRandom().nextLong())
+            .build();
+    streams = new StreamSet<>(cluster, ConsumeStream::new, this::stopConsumer);
+    thread = new Thread(() -> runConsumer(initialSteps), "factd-consumer-" + subscription);
+    thread.setDaemon(false);
+  }
+
+  NoticeConsumer start() {
+    thread.start();
+    return this;
+  }
+
+  /** Completes after {@link #close}, or fails with a permanent error or the handler's exception. */
+  public CompletableFuture<Void> getTermination() {
+    return termination.copy();
+  }
+
+  /** Waits for the running handler and sends its acknowledgement. The subscription remains. */
+  @Override
+  public void close() {
+    stopConsumer(null);
+    if (!Thread.currentThread().equals(thread) && !cluster.isIoThread()) {
+      termination.exceptionally(error -> null).join();
+    }
+  }
+
+  private synchronized void stopConsumer(@Nullable Throwable cause) {
+    if (!isStopping) {
+      failure = cause;
+      isStopping = true;
+      deliveries.add(WAKEUP);
+    }
+  }
+
+  private void runConsumer(Iterator<Runnable> initialSteps) {
+    try {
+      while (!isStopping && initialSteps.hasNext()) {
+        initialSteps.next().run();
+      }
+      if (!isStopping && !cluster.execute(streams::start)) {
+        throw Failures.createClosed();
+      }
+      while (!isStopping) {
+        Delivery delivery = deliveries.take();
+        if (delivery.stream() != null && !isStopping) {
+          deliverBatch(delivery.batch());
+          queueAcknowledgement(delivery.stream(), delivery.batch());
+        }
+      }
+    } catch (Throwable error) {
+      stopConsumer(error);
+    }
+    boolean isQueued =
+        cluster.execute(
+            () -> {
+              sendAcknowledgements();
+              streams.close(this::completeTermination);
+            });
+    if (!isQueued) {
+      completeTermination();
+    }
+  }
+
+  /** Skips notices that a new stream repeats, so that each shard's versions only increase. */
+  private void deliverBatch(NoticeBatch batch) throws Exception {
+    long handledVersion = handledVersions.getOrDefault(batch.getShard(), 0L);
+    List<Notice> notices = batch.getNoticesList();
+    int firstIndex = 0;
+    while (firstIndex < notices.size() && notices.get(firstIndex).getVersion() <= handledVersion) {
+      firstIndex++;
+    }
+    if (firstIndex < notices.size()) {
+      handler.handleBatch(
+          firstIndex == 0
+              ? batch
+              : batch.toBuilder()
+                  .clearNotices()
+                  .addAllNotices(notices.subList(firstIndex, notices.size()))
+                  .build());
+    }
+    handledVersions.merge(batch.getShard(), batch.getLastVersion(), Math::max);
+  }
+
+  private void queueAcknowledgement(ConsumeStream stream, NoticeBatch batch) {
+    stream.unsentVersions.merge(batch.getShard(), batch.getLastVersion(), Math::max);
+    if (!isAcknowledgementQueued.getAndSet(true)) {
+      cluster.execute(
+          () -> cluster.schedule(this::sendAcknowledgements, ACKNOWLEDGEMENT_DELAY_NANOS));
+    }
+  }
+
+  private void sendAcknowledgements() {
+    isAcknowledgementQueued.set(false);
+    streams.getStreams().forEach(ConsumeStream::sendAcknowledgements);
+  }
+
+  private void completeTermination() {
+    Throwable cause = failure;
+    if (cause == null) {
+      termination.complete(null);
+    } else {
+      LOGGER.warn(
+          "The consumer of subscription '{}' stopped: {}",
+          hello.getSubscription(),
+          cause.toString());
+      termination.completeExceptionally(cause);
+    }
+  }
+
+  private final class ConsumeStream extends NodeStream<ConsumeRequest, ConsumeResponse> {
+    /** The versions to acknowledge, by shard. Both threads use it. */
+    final Map<Integer, Long> unsentVersions = new ConcurrentHashMap<>();
+
+    ConsumeStream(NodeConnection node) {
+      super(node, FactdGrpc.getConsumeMethod());
+      sendRequest(ConsumeRequest.newBuilder().setHello(hello).build());
+    }
+
+    void sendAcknowledgements() {
+      ConsumeRequest.Builder request = ConsumeRequest.newBuilder();
+      for (Integer shard : List.copyOf(unsentVersions.keySet())) {
+        request.addAcknowledgements(
+            Acknowledgement.newBuilder()
+                .setShard(shard)
+                .setVersion(requireNonNull(unsentVersions.remove(shard))));
+      }
+      if (request.getAcknowledgementsCount() > 0) {
+        sendRequest(request.build());
+      }
+    }
+
+    @Override
+    protected void onResponse(ConsumeResponse response) {
+      response.getBatchesList().forEach(batch -> deliveries.add(new Delivery(this, batch)));
+    }
+
+    @Override
+    protected void onEnd(Status status) {
+      deliveries.removeIf(delivery -> equals(delivery.stream()));
+      streams.removeStream(this, status);
+    }
+  }
+}

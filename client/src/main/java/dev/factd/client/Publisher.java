@@ -1,0 +1,98 @@
+package dev.factd.client;
+
+import com.google.protobuf.ByteString;
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Failures;
+import dev.factd.protocol.WriteResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes a feed without blocking, and keeps only the latest unsent value of each key.
+ * Thread-safe.
+ *
+ * <p>A value for an idle key is sent at once. Further values are sent at most every 10 ms, without
+ * waiting for acknowledgements, so a hold always ends with a recent value. An older value never
+ * overwrites a newer one.
+ */
+public final class Publisher {
+  private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final class KeyState {
+    @Nullable ByteString unsentValue;
+    CompletableFuture<WriteResponse> unsentFuture = new CompletableFuture<>();
+  }
+
+  private final Cluster cluster;
+  private final AsyncFactdClient client;
+  private final int maxPendingCount;
+
+  /** Keys that were sent within the last interval. */
+  private final Map<String, KeyState> activeKeys = new HashMap<>();
+
+  private final Set<CompletableFuture<WriteResponse>> unfinishedFutures =
+      ConcurrentHashMap.newKeySet();
+
+  Publisher(Cluster cluster, AsyncFactdClient client, int maxPendingCount) {
+    this.cluster = cluster;
+    this.client = client;
+    this.maxPendingCount = maxPendingCount;
+  }
+
+  /** Returns the response to the write of this value, or of the later value that replaced it. */
+  public synchronized CompletableFuture<WriteResponse> publish(String key, ByteString value) {
+    KeyState state = activeKeys.get(key);
+    boolean isIdle = state == null;
+    if (state == null) {
+      if (activeKeys.size() >= maxPendingCount) {
+        return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
+      }
+      state = new KeyState();
+      activeKeys.put(key, state);
+    }
+    state.unsentValue = value;
+    CompletableFuture<WriteResponse> future = state.unsentFuture;
+    unfinishedFutures.add(future);
+    if (isIdle) {
+      sendValue(key, state);
+    }
+    return future;
+  }
+
+  /** Waits for every unfinished value, and throws if one of them fails. */
+  public void flush() {
+    cluster.await(
+        () -> CompletableFuture.allOf(unfinishedFutures.toArray(new CompletableFuture<?>[0])));
+  }
+
+  private synchronized void sendValue(String key, KeyState state) {
+    ByteString value = state.unsentValue;
+    if (value == null) {
+      activeKeys.remove(key);
+      return;
+    }
+    CompletableFuture<WriteResponse> future = state.unsentFuture;
+    state.unsentValue = null;
+    state.unsentFuture = new CompletableFuture<>();
+    var unused =
+        client
+            .put(key, value)
+            .whenComplete(
+                (response, error) -> {
+                  unfinishedFutures.remove(future);
+                  if (error == null) {
+                    future.complete(response);
+                  } else {
+                    future.completeExceptionally(error);
+                  }
+                });
+    // The JDK's timer outlives the client, so a value that close() leaves unsent still fails.
+    CompletableFuture.delayedExecutor(SEND_INTERVAL_NANOS, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> sendValue(key, state));
+  }
+}

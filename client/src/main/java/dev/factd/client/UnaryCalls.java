@@ -1,0 +1,189 @@
+package dev.factd.client;
+
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Failures;
+import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.PeriodicTask;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs idempotent unary calls with retries and failover. Any thread may call {@link #submitRead}
+ * and {@link #submitChange}; the I/O thread owns the rest.
+ */
+final class UnaryCalls implements Cluster.Listener {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  /** A call to an unhealthy node is repeated on a healthy one after this time. */
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Cluster cluster;
+  private final int maxPendingCount;
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private final PeriodicTask tickTask;
+
+  UnaryCalls(Cluster cluster, int maxPendingCount) {
+    this.cluster = cluster;
+    this.maxPendingCount = maxPendingCount;
+    tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
+  }
+
+  <Q, R> CompletableFuture<R> submitRead(
+      MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+    return submitCall(new Call<>(method, request, false, timeoutNanos));
+  }
+
+  <Q, R> CompletableFuture<R> submitChange(
+      MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+    return submitCall(new Call<>(method, request, true, timeoutNanos));
+  }
+
+  @Override
+  public void onChange() {
+    calls.stream()
+        .filter(call -> call.node == null && call.failedNode == null)
+        .forEach(Call::sendAttempt);
+  }
+
+  @Override
+  public void onClose() {
+    List.copyOf(calls).forEach(call -> call.failCall(Failures.createClosed()));
+  }
+
+  private <R> CompletableFuture<R> submitCall(Call<?, R> call) {
+    if (pendingCount.incrementAndGet() > maxPendingCount) {
+      pendingCount.decrementAndGet();
+      return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
+    }
+    return cluster.execute(() -> startCall(call))
+        ? call.future
+        : CompletableFuture.failedFuture(Failures.createClosed());
+  }
+
+  private void startCall(Call<?, ?> call) {
+    calls.add(call);
+    if (cluster.isClosed()) {
+      call.failCall(Failures.createClosed());
+    } else {
+      call.sendAttempt();
+      tickTask.start();
+    }
+  }
+
+  private boolean tick() {
+    long nowNanos = System.nanoTime();
+    List.copyOf(calls).forEach(call -> call.checkProgress(nowNanos));
+    return !calls.isEmpty();
+  }
+
+  private final class Call<Q, R> {
+    final CompletableFuture<R> future = new CompletableFuture<>();
+    final MethodDescriptor<Q, R> method;
+    final Q request;
+    final boolean isChange;
+    final long deadlineNanos;
+    int unresolvedAttemptCount;
+    long sentNanos;
+
+    /** The node of the newest attempt. Null while the call waits for an attempt. */
+    @Nullable NodeConnection node;
+
+    @Nullable NodeConnection failedNode;
+    @Nullable FactdException lastError;
+
+    Call(MethodDescriptor<Q, R> method, Q request, boolean isChange, long timeoutNanos) {
+      this.method = method;
+      this.request = request;
+      this.isChange = isChange;
+      this.deadlineNanos = System.nanoTime() + timeoutNanos;
+    }
+
+    void sendAttempt() {
+      // Until the topology is known, the connection to a seed endpoint may be replaced.
+      if (isChange && !cluster.hasTopology()) {
+        return;
+      }
+      NodeConnection target =
+          failedNode == null
+              ? cluster.chooseNode(List.of(), null)
+              : cluster.chooseRandomNode(failedNode);
+      if (target == null) {
+        return;
+      }
+      node = target;
+      sentNanos = System.nanoTime();
+      unresolvedAttemptCount++;
+      target.callOnce(
+          method,
+          request,
+          deadlineNanos - sentNanos,
+          (response, status) -> handleResponse(target, response, status));
+    }
+
+    void checkProgress(long nowNanos) {
+      if (nowNanos - deadlineNanos >= 0 || cluster.findRejection() != null) {
+        failCall(cluster.createTimeout(lastError));
+      } else if (node == null) {
+        sendAttempt();
+      } else {
+        node.getHealth().checkProgress(nowNanos, sentNanos);
+        if (!node.isHealthy()
+            && nowNanos - sentNanos > HEDGE_DELAY_NANOS
+            && cluster.getNodes().stream().anyMatch(NodeConnection::isHealthy)) {
+          failedNode = node;
+          sendAttempt();
+        }
+      }
+    }
+
+    void handleResponse(NodeConnection target, @Nullable R response, Status status) {
+      if (response != null) {
+        if (markFinished()) {
+          future.complete(response);
+        }
+        return;
+      }
+      FactdException error = Failures.createException(target.getAddress(), status);
+      // UNAVAILABLE stays unresolved: a connection that breaks after the change also gives it.
+      if (error instanceof PermanentException
+          || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+        unresolvedAttemptCount--;
+      }
+      if (error instanceof PermanentException) {
+        failCall(error);
+      } else if (target.equals(node) && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
+        lastError = error;
+        failedNode = target;
+        node = null;
+        target.getHealth().sendProbe();
+      }
+    }
+
+    void failCall(FactdException error) {
+      if (markFinished()) {
+        future.completeExceptionally(
+            isChange && unresolvedAttemptCount > 0
+                ? new UnknownOutcomeException(
+                    method.getBareMethodName() + " may have been applied: " + error.getMessage())
+                : error);
+      }
+    }
+
+    private boolean markFinished() {
+      boolean wasPending = calls.remove(this);
+      if (wasPending) {
+        pendingCount.decrementAndGet();
+      }
+      return wasPending;
+    }
+  }
+}

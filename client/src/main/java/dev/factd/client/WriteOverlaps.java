@@ -1,0 +1,53 @@
+package dev.factd.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tracks the keys of unacknowledged writes, for {@code overlaps_earlier_write}. I/O thread only.
+ */
+final class WriteOverlaps {
+  /** Past this count of keys with an unknown outcome, every write is treated as overlapping. */
+  private static final int MAX_UNKNOWN_KEY_COUNT = 100_000;
+
+  private static final class KeyState {
+    int writeCount;
+    long lastSequence;
+  }
+
+  private final Map<String, KeyState> pendingKeys = new HashMap<>();
+
+  /** Keys of abandoned writes, which a delayed attempt may still apply. */
+  private final Set<String> unknownKeys = new HashSet<>();
+
+  /**
+   * Registers a write, and returns whether an earlier write to one of its keys may be in flight.
+   */
+  boolean addWrite(PendingWrite write) {
+    boolean overlaps = unknownKeys.size() >= MAX_UNKNOWN_KEY_COUNT;
+    for (String key : write.keys) {
+      KeyState state = pendingKeys.computeIfAbsent(key, unused -> new KeyState());
+      overlaps |= state.writeCount++ > 0 || unknownKeys.contains(key);
+      state.lastSequence = write.sequence;
+    }
+    return overlaps;
+  }
+
+  boolean hasLaterWrite(PendingWrite write) {
+    return write.keys.stream()
+        .anyMatch(key -> requireNonNull(pendingKeys.get(key)).lastSequence > write.sequence);
+  }
+
+  void removeWrite(PendingWrite write, boolean isOutcomeUnknown) {
+    for (String key : write.keys) {
+      pendingKeys.computeIfPresent(key, (unused, state) -> --state.writeCount == 0 ? null : state);
+      if (isOutcomeUnknown && unknownKeys.size() < MAX_UNKNOWN_KEY_COUNT) {
+        unknownKeys.add(key);
+      }
+    }
+  }
+}

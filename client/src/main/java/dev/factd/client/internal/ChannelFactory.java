@@ -1,0 +1,56 @@
+package dev.factd.client.internal;
+
+import com.google.common.net.HostAndPort;
+import dev.factd.client.ClientOptions;
+import dev.factd.protocol.Limits;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
+final class ChannelFactory {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final EventLoop loop;
+  private final ChannelCredentials credentials;
+  private final Metadata headers = new Metadata();
+
+  ChannelFactory(ClientOptions options, EventLoop loop) {
+    this.loop = loop;
+    Path caFile = options.caFile();
+    try {
+      credentials =
+          caFile == null
+              ? InsecureChannelCredentials.create()
+              : TlsChannelCredentials.newBuilder().trustManager(caFile.toFile()).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read caFile " + caFile, e);
+    }
+    if (options.token() != null) {
+      headers.put(AUTHORIZATION, "Bearer " + options.token());
+    }
+  }
+
+  ManagedChannel createChannel(String address) {
+    HostAndPort hostAndPort = HostAndPort.fromString(address);
+    return NettyChannelBuilder.forAddress(hostAndPort.getHost(), hostAndPort.getPort(), credentials)
+        .eventLoopGroup(loop)
+        .channelType(NioSocketChannel.class)
+        // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.
+        .executor(loop)
+        .disableRetry()
+        .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .build();
+  }
+}

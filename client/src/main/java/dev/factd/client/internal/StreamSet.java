@@ -1,0 +1,114 @@
+package dev.factd.client.internal;
+
+import dev.factd.client.FactdException;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one stream open to every connected node. I/O thread only. */
+public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.Listener {
+  private static final Duration REOPEN_INTERVAL = Duration.ofMillis(100);
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Cluster cluster;
+  private final Function<NodeConnection, S> streamFactory;
+  private final Consumer<FactdException> failureHandler;
+  private final Map<NodeConnection, S> streams = new LinkedHashMap<>();
+  private final PeriodicTask reopenTask;
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private boolean isClosing;
+
+  /** {@code failureHandler} receives errors that reopening a stream cannot resolve. */
+  public StreamSet(
+      Cluster cluster,
+      Function<NodeConnection, S> streamFactory,
+      Consumer<FactdException> failureHandler) {
+    this.cluster = cluster;
+    this.streamFactory = streamFactory;
+    this.failureHandler = failureHandler;
+    reopenTask =
+        new PeriodicTask(
+            cluster,
+            REOPEN_INTERVAL,
+            () -> {
+              onChange();
+              return false;
+            });
+  }
+
+  public void start() {
+    if (cluster.isClosed()) {
+      onClose();
+    } else {
+      cluster.addListener(this);
+    }
+  }
+
+  public Collection<S> getStreams() {
+    return streams.values();
+  }
+
+  public @Nullable S findStream(@Nullable NodeConnection node) {
+    return streams.get(node);
+  }
+
+  /** Each stream must call this when it ends. */
+  public void removeStream(S stream, Status status) {
+    streams.remove(stream.getNode());
+    if (isClosing) {
+      completeClosureIfEmpty();
+    } else if (Failures.isPermanent(status)) {
+      failureHandler.accept(Failures.createException(stream.getNode().getAddress(), status));
+    } else {
+      reopenTask.start();
+    }
+  }
+
+  /** Ends the streams after their requests are delivered, or after a timeout, then runs a task. */
+  public void close(Runnable onClosed) {
+    isClosing = true;
+    var unused =
+        closure.thenRun(
+            () -> {
+              cluster.removeListener(this);
+              streams.values().forEach(NodeStream::cancel);
+              onClosed.run();
+            });
+    streams.values().forEach(NodeStream::halfClose);
+    cluster.schedule(() -> closure.complete(null), CLOSE_TIMEOUT_NANOS);
+    completeClosureIfEmpty();
+  }
+
+  @Override
+  public void onChange() {
+    FactdException rejection = cluster.findRejection();
+    if (rejection != null) {
+      failureHandler.accept(rejection);
+    } else if (!isClosing && cluster.hasTopology()) {
+      for (NodeConnection node : cluster.getNodes()) {
+        if (node.isConnected()) {
+          streams.computeIfAbsent(node, streamFactory);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onClose() {
+    closure.complete(null);
+    failureHandler.accept(Failures.createClosed());
+  }
+
+  private void completeClosureIfEmpty() {
+    if (streams.isEmpty()) {
+      closure.complete(null);
+    }
+  }
+}
