@@ -5,11 +5,12 @@ import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Failures;
 import dev.factd.protocol.WriteResponse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,11 @@ public final class Publisher {
 
   private static final class KeyState {
     @Nullable ByteString unsentValue;
-    CompletableFuture<WriteResponse> unsentFuture = new CompletableFuture<>();
+    PendingValue unsentFuture = new PendingValue();
   }
+
+  /** Shared by a value and the values that it replaced. */
+  private static final class PendingValue extends CompletableFuture<WriteResponse> {}
 
   private final Cluster cluster;
   private final AsyncFactdClient client;
@@ -35,8 +39,10 @@ public final class Publisher {
   /** Keys that were sent within the last interval. */
   private final Map<String, KeyState> activeKeys = new HashMap<>();
 
-  private final Set<CompletableFuture<WriteResponse>> unfinishedFutures =
-      ConcurrentHashMap.newKeySet();
+  private final Set<PendingValue> unfinishedFutures = new HashSet<>();
+
+  /** The first failure since the last flush. */
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   Publisher(Cluster cluster, AsyncFactdClient client, int maxPendingCount) {
     this.cluster = cluster;
@@ -56,7 +62,7 @@ public final class Publisher {
       activeKeys.put(key, state);
     }
     state.unsentValue = value;
-    CompletableFuture<WriteResponse> future = state.unsentFuture;
+    PendingValue future = state.unsentFuture;
     unfinishedFutures.add(future);
     if (isIdle) {
       sendValue(key, state);
@@ -64,10 +70,23 @@ public final class Publisher {
     return future;
   }
 
-  /** Waits for every unfinished value, and throws if one of them fails. */
+  /** Waits for every published value, then throws the first failure since the last flush. */
   public void flush() {
     cluster.await(
-        () -> CompletableFuture.allOf(unfinishedFutures.toArray(new CompletableFuture<?>[0])));
+        () ->
+            collectUnfinished()
+                .exceptionally(error -> null)
+                .thenCompose(
+                    unused -> {
+                      Throwable error = failure.getAndSet(null);
+                      return error == null
+                          ? CompletableFuture.completedFuture(true)
+                          : CompletableFuture.failedFuture(error);
+                    }));
+  }
+
+  private synchronized CompletableFuture<Void> collectUnfinished() {
+    return CompletableFuture.allOf(unfinishedFutures.toArray(new CompletableFuture<?>[0]));
   }
 
   private synchronized void sendValue(String key, KeyState state) {
@@ -76,15 +95,18 @@ public final class Publisher {
       activeKeys.remove(key);
       return;
     }
-    CompletableFuture<WriteResponse> future = state.unsentFuture;
+    PendingValue future = state.unsentFuture;
     state.unsentValue = null;
-    state.unsentFuture = new CompletableFuture<>();
+    state.unsentFuture = new PendingValue();
     var unused =
         client
             .put(key, value)
             .whenComplete(
                 (response, error) -> {
-                  unfinishedFutures.remove(future);
+                  synchronized (this) {
+                    failure.compareAndSet(null, error);
+                    unfinishedFutures.remove(future);
+                  }
                   if (error == null) {
                     future.complete(response);
                   } else {

@@ -1,0 +1,207 @@
+package dev.factd.worker;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.factd.client.PermanentException;
+import dev.factd.client.internal.Failures;
+import dev.factd.protocol.FencingToken;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** Runs a function for one lease and tracks its reads. One slot thread owns it. */
+final class LeaseContext implements FactContext {
+  private static final int MAX_FAILURE_MESSAGE_LENGTH = 2000;
+
+  /** Up to this count of inputs, a linear search is faster than building an index. */
+  private static final int MAX_UNINDEXED_COUNT = 8;
+
+  private static final int MAX_READ_KEY_COUNT = 4096;
+
+  private final Task task;
+  private final BiFunction<Task, ReadRequest, ReadResponse> reader;
+  private final Thread ownerThread = Thread.currentThread();
+  private final List<Input> inputs;
+  private final BitSet readIndexes = new BitSet();
+
+  /** Covers the first {@code indexedCount} inputs. */
+  private final Map<InputKey, Integer> indexesByKey = new HashMap<>();
+
+  private int indexedCount;
+  private boolean isAborted;
+  private boolean isFinished;
+
+  LeaseContext(Task task, BiFunction<Task, ReadRequest, ReadResponse> reader) {
+    this.task = task;
+    this.reader = reader;
+    inputs = new ArrayList<>(task.lease.getInputsList());
+  }
+
+  /** Fills in the task's computation fields. */
+  void runFunction(FactFunction function) {
+    Result.Builder result;
+    task.computeStartNanos = System.nanoTime();
+    try {
+      ByteString value = requireNonNull(function.compute(this), "the function returned null");
+      checkState(
+          value.size() <= Limits.MAX_VALUE_BYTES,
+          "the value has %s bytes; the limit is %s",
+          value.size(),
+          Limits.MAX_VALUE_BYTES);
+      result = task.createResult(ResultKind.RESULT_KIND_COMMIT).setValue(value);
+      task.kind = Attempt.Kind.COMMIT;
+    } catch (Throwable error) {
+      result =
+          task.createResult(ResultKind.RESULT_KIND_FAIL)
+              .setFailureMessage(
+                  Ascii.truncate(error.toString(), MAX_FAILURE_MESSAGE_LENGTH, "..."));
+      task.kind = Attempt.Kind.FAIL;
+    }
+    task.computeEndNanos = System.nanoTime();
+    isFinished = true;
+    if (isAborted) {
+      task.kind = Attempt.Kind.ABORTED;
+    } else {
+      task.result =
+          result
+              .addAllUnreadIndexes(getUnreadIndexes())
+              .setComputeMicros(
+                  TimeUnit.NANOSECONDS.toMicros(task.computeEndNanos - task.computeStartNanos))
+              .build();
+    }
+  }
+
+  @Override
+  public String getKey() {
+    return task.lease.getKey();
+  }
+
+  @Override
+  public ByteString getParameters() {
+    return task.lease.getParameters();
+  }
+
+  @Override
+  public FencingToken getToken() {
+    return FencingToken.newBuilder().setTerm(task.id.term()).setCounter(task.id.counter()).build();
+  }
+
+  @Override
+  public void setAttachment(Object attachment) {
+    task.attachment = attachment;
+  }
+
+  @Override
+  public List<Input> readInputs(List<InputKey> keys) {
+    checkState(
+        Thread.currentThread().equals(ownerThread) && !isFinished,
+        "only the function's own thread may read inputs, and only until the function returns");
+    if (isAborted) {
+      throw new LeaseEndedError(task.abortOutcome);
+    }
+    List<Input> foundInputs = new ArrayList<>(keys.size());
+    Set<InputKey> missingKeys = new LinkedHashSet<>();
+    for (InputKey key : keys) {
+      int index = findIndex(key);
+      if (index < 0) {
+        missingKeys.add(validateKey(key));
+      } else {
+        readIndexes.set(index);
+        foundInputs.add(inputs.get(index));
+      }
+    }
+    if (missingKeys.isEmpty()) {
+      return foundInputs;
+    }
+    fetchInputs(List.copyOf(missingKeys));
+    return keys.stream().map(key -> inputs.get(findIndex(key))).toList();
+  }
+
+  private static InputKey validateKey(InputKey key) {
+    PermanentException error = Failures.validateKey(key.getKey());
+    if (error != null) {
+      throw error;
+    }
+    checkArgument(
+        key.getKind() == KeyKind.KEY_KIND_EVIDENCE || key.getKind() == KeyKind.KEY_KIND_FACT,
+        "input '%s' must be evidence or a fact, got %s",
+        key.getKey(),
+        key.getKind());
+    return key;
+  }
+
+  private void fetchInputs(List<InputKey> keys) {
+    int fetchedCount = 0;
+    while (fetchedCount < keys.size()) {
+      ReadResponse response =
+          reader.apply(
+              task,
+              ReadRequest.newBuilder()
+                  .setShard(task.id.shard())
+                  .setTerm(task.id.term())
+                  .setCounter(task.id.counter())
+                  .addAllKeys(
+                      keys.subList(
+                          fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)))
+                  .addAllUnreadIndexes(getUnreadIndexes())
+                  .build());
+      if (response.getOutcome() != Outcome.OUTCOME_ACCEPTED) {
+        isAborted = true;
+        task.abortOutcome = response.getOutcome();
+        throw new LeaseEndedError(response.getOutcome());
+      }
+      readIndexes.set(inputs.size(), inputs.size() + response.getInputsCount());
+      inputs.addAll(response.getInputsList());
+      fetchedCount += response.getInputsCount();
+    }
+  }
+
+  /** Returns the index of the first input with this key, or -1. */
+  private int findIndex(InputKey key) {
+    if (inputs.size() <= MAX_UNINDEXED_COUNT) {
+      for (int index = 0; index < inputs.size(); index++) {
+        Input input = inputs.get(index);
+        if (input.getKindValue() == key.getKindValue() && input.getKey().equals(key.getKey())) {
+          return index;
+        }
+      }
+      return -1;
+    }
+    for (; indexedCount < inputs.size(); indexedCount++) {
+      Input input = inputs.get(indexedCount);
+      indexesByKey.putIfAbsent(
+          InputKey.newBuilder().setKind(input.getKind()).setKey(input.getKey()).build(),
+          indexedCount);
+    }
+    return indexesByKey.getOrDefault(key, -1);
+  }
+
+  private List<Integer> getUnreadIndexes() {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = readIndexes.nextClearBit(0);
+        index < inputs.size();
+        index = readIndexes.nextClearBit(index + 1)) {
+      indexes.add(index);
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.factd.worker;
+
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultKind;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lease, from receipt to outcome. The I/O thread owns it, except that a slot thread writes the
+ * computation's fields between taking it from the queue and handing it back.
+ */
+final class Task {
+  /** A fencing token and its shard, which are unique in a cluster. */
+  record Id(int shard, long term, long counter) {}
+
+  final Id id;
+  final Lease lease;
+  final WorkStream grantingStream;
+  final long receivedNanos;
+
+  // The computation's fields.
+  Attempt.Kind kind = Attempt.Kind.DROPPED;
+  Result result = Result.getDefaultInstance();
+  Outcome abortOutcome = Outcome.OUTCOME_UNSPECIFIED;
+  long computeStartNanos;
+  long computeEndNanos;
+  @Nullable Object attachment;
+
+  /** The stream whose outcome is awaited. */
+  @Nullable WorkStream resultStream;
+
+  long sentNanos;
+
+  /** When the result first needed the shard's current leader; 0 if it never did. */
+  long rerouteNanos;
+
+  @Nullable CompletableFuture<ReadResponse> pendingRead;
+
+  Task(LeaseBatch batch, Lease lease, WorkStream grantingStream, long receivedNanos) {
+    this.id = new Id(batch.getShard(), batch.getTerm(), lease.getCounter());
+    this.lease = lease;
+    this.grantingStream = grantingStream;
+    this.receivedNanos = receivedNanos;
+  }
+
+  Result.Builder createResult(ResultKind resultKind) {
+    return Result.newBuilder()
+        .setCounter(lease.getCounter())
+        .setFactId(lease.getFactId())
+        .setKind(resultKind);
+  }
+
+  boolean isUrgent() {
+    return lease.getPriority() >= TaskQueue.HIGHEST_PRIORITY;
+  }
+
+  Attempt createAttempt(String function, Outcome outcome, long version, long outcomeNanos) {
+    return new Attempt(
+        lease.getKey(),
+        function,
+        id.shard(),
+        id.term(),
+        id.counter(),
+        lease.getPriority(),
+        kind,
+        outcome,
+        version,
+        receivedNanos,
+        computeStartNanos,
+        computeEndNanos,
+        sentNanos,
+        outcomeNanos,
+        attachment);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.factd.worker;
+
+import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.NodeStream;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Assembles the messages of one node's Work stream. I/O thread only. */
+final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
+  /** With the dispatcher's tick, this keeps the gap between messages under 100 ms. */
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+
+  private record BatchKey(int shard, long term) {}
+
+  /** Unfinished leases that this stream granted. */
+  int leaseCount;
+
+  private final Dispatcher dispatcher;
+  private final Map<BatchKey, ResultBatch.Builder> unsentBatches = new HashMap<>();
+  private final WorkRequest.Builder unsentRequest = WorkRequest.newBuilder();
+  private int unsentBytes;
+  private long sentNanos;
+
+  WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int capacity) {
+    super(node, FactdGrpc.getWorkMethod());
+    this.dispatcher = dispatcher;
+    unsentRequest.setHello(hello);
+    sendCapacity(capacity);
+  }
+
+  void addResult(Task.Id id, Result result) {
+    unsentBatches
+        .computeIfAbsent(
+            new BatchKey(id.shard(), id.term()),
+            key -> ResultBatch.newBuilder().setShard(key.shard()).setTerm(key.term()))
+        .addResults(result);
+    addUnsentBytes(result.getSerializedSize());
+  }
+
+  void addRead(ReadRequest read) {
+    unsentRequest.addReads(read);
+    addUnsentBytes(read.getSerializedSize());
+  }
+
+  void sendCapacity(int capacity) {
+    unsentRequest.setCapacityPerShard(capacity);
+    sendMessage();
+  }
+
+  void sendHeartbeatIfDue(long nowNanos) {
+    if (leaseCount > 0 && nowNanos - sentNanos >= HEARTBEAT_INTERVAL_NANOS) {
+      sendMessage();
+    }
+  }
+
+  void flush() {
+    if (unsentBytes > 0) {
+      sendMessage();
+    }
+  }
+
+  @Override
+  protected void onResponse(WorkResponse response) {
+    dispatcher.handleResponse(this, response);
+  }
+
+  @Override
+  protected void onEnd(Status status) {
+    dispatcher.handleStreamEnd(this, status);
+  }
+
+  private void addUnsentBytes(int byteCount) {
+    unsentBytes += byteCount;
+    if (unsentBytes >= TARGET_MESSAGE_BYTES) {
+      sendMessage();
+    }
+  }
+
+  private void sendMessage() {
+    unsentBatches.values().forEach(unsentRequest::addResults);
+    sendRequest(unsentRequest.build());
+    unsentBatches.clear();
+    unsentRequest.clear();
+    unsentBytes = 0;
+    sentNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,200 @@
+package dev.factd.worker;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.factd.client.ClientOptions;
+import dev.factd.client.internal.Cluster;
+import dev.factd.protocol.FunctionOffer;
+import dev.factd.protocol.WorkerHello;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs registered functions for the leases that a cluster grants. Thread-safe.
+ *
+ * <pre>{@code
+ * Worker worker = Worker.builder("127.0.0.1:7400")
+ *     .register("greeting", context -> context.readEvidence("name").orElseThrow())
+ *     .start();
+ * }</pre>
+ *
+ * <p>It has one I/O thread and one thread for each slot, and keeps the JVM alive until it is
+ * closed.
+ */
+public final class Worker implements AutoCloseable {
+  private static final int MAX_SLOT_COUNT = 16_384;
+
+  private final Cluster cluster;
+  private final Dispatcher dispatcher;
+  private final TaskQueue queue = new TaskQueue();
+  private final List<FactFunction> functions;
+  private final Duration shutdownTimeout;
+  private final List<Thread> slotThreads = new ArrayList<>();
+
+  private Worker(Builder builder) {
+    cluster = Cluster.connect(builder.options);
+    functions = List.copyOf(builder.functions);
+    shutdownTimeout = builder.shutdownTimeout;
+    dispatcher =
+        new Dispatcher(cluster, builder.hello.build(), builder.slotCount, queue, builder.listener);
+    for (int index = 0; index < builder.slotCount; index++) {
+      Thread thread = new Thread(this::runSlot, "factd-slot-" + index);
+      thread.setDaemon(false);
+      slotThreads.add(thread);
+    }
+  }
+
+  public static Builder builder(ClientOptions options) {
+    return new Builder(options);
+  }
+
+  /** Uses comma-separated {@code host:port} endpoints with the default options. */
+  public static Builder builder(String endpoints) {
+    return builder(ClientOptions.of(endpoints));
+  }
+
+  /** Completes after {@link #close}, or fails when the cluster rejects this worker permanently. */
+  public CompletableFuture<Void> getTermination() {
+    return dispatcher.getTermination().copy();
+  }
+
+  /**
+   * Releases unstarted leases, and waits until running functions have finished and their results
+   * have outcomes. Functions that exceed the shutdown timeout are interrupted.
+   */
+  @Override
+  public void close() {
+    cluster.execute(() -> dispatcher.drain(shutdownTimeout));
+    if (!cluster.isIoThread() && !slotThreads.contains(Thread.currentThread())) {
+      dispatcher.getTermination().exceptionally(error -> null).join();
+    }
+  }
+
+  private Worker start() {
+    slotThreads.forEach(Thread::start);
+    var unused =
+        dispatcher
+            .getTermination()
+            .whenComplete((result, error) -> slotThreads.forEach(Thread::interrupt));
+    cluster.execute(dispatcher::start);
+    return this;
+  }
+
+  private void runSlot() {
+    while (!dispatcher.getTermination().isDone()) {
+      Task task;
+      try {
+        task = queue.takeTask();
+      } catch (InterruptedException e) {
+        continue; // The worker has stopped, or the last function left the interrupt flag set.
+      }
+      new LeaseContext(task, dispatcher::readInputs)
+          .runFunction(functions.get(task.lease.getFunctionIndex()));
+      dispatcher.submitResult(task);
+    }
+  }
+
+  /** Configures a worker. */
+  public static final class Builder {
+    private final ClientOptions options;
+    private final WorkerHello.Builder hello =
+        WorkerHello.newBuilder().setWorkerName("worker-" + ProcessHandle.current().pid());
+    private final List<FactFunction> functions = new ArrayList<>();
+    private int slotCount = Runtime.getRuntime().availableProcessors();
+    private Duration shutdownTimeout = Duration.ofSeconds(30);
+    private @Nullable Consumer<Attempt> listener;
+
+    private Builder(ClientOptions options) {
+      this.options = options;
+    }
+
+    /** Sets the name that {@code explain} shows. The default has the process id. */
+    public Builder name(String name) {
+      hello.setWorkerName(name);
+      return this;
+    }
+
+    /** Sets how many functions run at once. The default is the number of processors. */
+    public Builder slots(int slotCount) {
+      checkArgument(
+          slotCount >= 1 && slotCount <= MAX_SLOT_COUNT,
+          "slots must be between 1 and %s, got %s",
+          MAX_SLOT_COUNT,
+          slotCount);
+      this.slotCount = slotCount;
+      return this;
+    }
+
+    /** Sets how long leases outlive the worker's last heartbeat. The default is 10 s. */
+    public Builder leaseDuration(Duration leaseDuration) {
+      hello.setLeaseMs(convertToMillis("leaseDuration", leaseDuration));
+      return this;
+    }
+
+    /** Sets how long {@link Worker#close} waits for running functions. The default is 30 s. */
+    public Builder shutdownTimeout(Duration shutdownTimeout) {
+      this.shutdownTimeout = Duration.ofMillis(convertToMillis("shutdownTimeout", shutdownTimeout));
+      return this;
+    }
+
+    /** Reports every lease once. The listener runs on the I/O thread, so it must not block. */
+    public Builder listener(Consumer<Attempt> listener) {
+      this.listener = listener;
+      return this;
+    }
+
+    /** Registers version 1 of a function. */
+    public Builder register(String name, FactFunction function) {
+      return register(name, 1, function);
+    }
+
+    /** Registers a function with a timeout of 5 minutes. */
+    public Builder register(String name, int version, FactFunction function) {
+      return register(name, version, Duration.ofMinutes(5), function);
+    }
+
+    /**
+     * Registers a function. After {@code timeout} its lease expires, and its result is rejected.
+     */
+    public Builder register(String name, int version, Duration timeout, FactFunction function) {
+      checkArgument(!name.isEmpty(), "the function name must not be empty");
+      checkArgument(version >= 1, "version must be at least 1, got %s", version);
+      checkArgument(
+          hello.getFunctionsList().stream()
+              .noneMatch(
+                  offer -> offer.getFunction().equals(name) && offer.getVersion() == version),
+          "function '%s' version %s is already registered",
+          name,
+          version);
+      hello.addFunctions(
+          FunctionOffer.newBuilder()
+              .setFunction(name)
+              .setVersion(version)
+              .setTimeoutMs(convertToMillis("timeout", timeout)));
+      functions.add(requireNonNull(function, "function"));
+      return this;
+    }
+
+    /** Starts the worker, and returns at once. It connects and reconnects in the background. */
+    public Worker start() {
+      checkState(!functions.isEmpty(), "register at least one function before start()");
+      return new Worker(this).start();
+    }
+
+    private static int convertToMillis(String parameter, Duration duration) {
+      long millis = duration.toMillis();
+      checkArgument(
+          millis >= 1 && millis <= Integer.MAX_VALUE,
+          "%s must be between 1 ms and 24 days, got %s",
+          parameter,
+          duration);
+      return (int) millis;
+    }
+  }
+}
