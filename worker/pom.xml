@@ -16,5 +16,12 @@
       <groupId>dev.factd</groupId>
       <artifactId>factd-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

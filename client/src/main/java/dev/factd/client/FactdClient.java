@@ -240,7 +240,12 @@ public final class FactdClient implements AutoCloseable {
 
   /** Starts delivering the notices of an existing subscription, from its durable cursor. */
   public NoticeConsumer consume(String name, NoticeHandler handler) {
-    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler).start();
+    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler, false).start();
+  }
+
+  /** Like {@link #consume}, but only {@link NoticeConsumer#acknowledge} acknowledges notices. */
+  public NoticeConsumer consumeWithManualAcknowledgement(String name, NoticeHandler handler) {
+    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler, true).start();
   }
 
   /**
@@ -253,7 +258,7 @@ public final class FactdClient implements AutoCloseable {
     subscribe(name, prefix);
     Iterator<Runnable> scanSteps =
         Iterators.transform(scanFacts(prefix), fact -> () -> factHandler.accept(fact));
-    return new NoticeConsumer(cluster, name, scanSteps, noticeHandler).start();
+    return new NoticeConsumer(cluster, name, scanSteps, noticeHandler, false).start();
   }
 
   public Publisher createPublisher() {

@@ -1,7 +1,5 @@
 package dev.factd.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Failures;
 import dev.factd.client.internal.NodeConnection;
@@ -12,13 +10,11 @@ import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.FactdGrpc;
-import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -54,9 +50,8 @@ public final class NoticeConsumer implements AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread thread;
 
-  /** By shard. The consumer's thread owns it. */
-  private final Map<Integer, Long> handledVersions = new HashMap<>();
-
+  private final Map<Integer, ShardCursor> cursorsByShard = new ConcurrentHashMap<>();
+  private final boolean isAcknowledgementManual;
   private volatile boolean isStopping;
   private volatile @Nullable Throwable failure;
 
@@ -67,7 +62,9 @@ public final class NoticeConsumer implements AutoCloseable {
       Cluster cluster,
       String subscription,
       Iterator<Runnable> initialSteps,
-      NoticeHandler handler) {
+      NoticeHandler handler,
+      boolean isAcknowledgementManual) {
+    this.isAcknowledgementManual = isAcknowledgementManual;
     this.cluster = cluster;
     this.handler = handler;
     hello =
@@ -88,6 +85,18 @@ public final class NoticeConsumer implements AutoCloseable {
   /** Completes after {@link #close}, or fails with a permanent error or the handler's exception. */
   public CompletableFuture<Void> getTermination() {
     return termination.copy();
+  }
+
+  /**
+   * Acknowledges the delivered notices of a shard through a version. Any thread may call it. Only a
+   * consumer from {@link FactdClient#consumeWithManualAcknowledgement} needs it.
+   */
+  public void acknowledge(int shard, long version) {
+    ShardCursor cursor = cursorsByShard.get(shard);
+    if (cursor != null) {
+      cursor.acknowledge(version);
+      queueAcknowledgements();
+    }
   }
 
   /** Waits for the running handler and sends its acknowledgement. The subscription remains. */
@@ -119,7 +128,6 @@ public final class NoticeConsumer implements AutoCloseable {
         Delivery delivery = deliveries.take();
         if (delivery.stream() != null && !isStopping) {
           deliverBatch(delivery.batch());
-          queueAcknowledgement(delivery.stream(), delivery.batch());
         }
       }
     } catch (Throwable error) {
@@ -136,28 +144,20 @@ public final class NoticeConsumer implements AutoCloseable {
     }
   }
 
-  /** Skips notices that a new stream repeats, so that each shard's versions only increase. */
   private void deliverBatch(NoticeBatch batch) throws Exception {
-    long handledVersion = handledVersions.getOrDefault(batch.getShard(), 0L);
-    List<Notice> notices = batch.getNoticesList();
-    int firstIndex = 0;
-    while (firstIndex < notices.size() && notices.get(firstIndex).getVersion() <= handledVersion) {
-      firstIndex++;
+    ShardCursor cursor =
+        cursorsByShard.computeIfAbsent(batch.getShard(), shard -> new ShardCursor());
+    NoticeBatch newNotices = cursor.takeNewNotices(batch);
+    if (newNotices.getNoticesCount() > 0) {
+      handler.handleBatch(newNotices);
     }
-    if (firstIndex < notices.size()) {
-      handler.handleBatch(
-          firstIndex == 0
-              ? batch
-              : batch.toBuilder()
-                  .clearNotices()
-                  .addAllNotices(notices.subList(firstIndex, notices.size()))
-                  .build());
+    if (!isAcknowledgementManual) {
+      cursor.acknowledge(batch.getLastVersion());
     }
-    handledVersions.merge(batch.getShard(), batch.getLastVersion(), Math::max);
+    queueAcknowledgements();
   }
 
-  private void queueAcknowledgement(ConsumeStream stream, NoticeBatch batch) {
-    stream.unsentVersions.merge(batch.getShard(), batch.getLastVersion(), Math::max);
+  private void queueAcknowledgements() {
     if (!isAcknowledgementQueued.getAndSet(true)) {
       cluster.execute(
           () -> cluster.schedule(this::sendAcknowledgements, ACKNOWLEDGEMENT_DELAY_NANOS));
@@ -183,8 +183,9 @@ public final class NoticeConsumer implements AutoCloseable {
   }
 
   private final class ConsumeStream extends NodeStream<ConsumeRequest, ConsumeResponse> {
-    /** The versions to acknowledge, by shard. Both threads use it. */
-    final Map<Integer, Long> unsentVersions = new ConcurrentHashMap<>();
+    // Both are by shard.
+    private final Map<Integer, Long> receivedVersions = new HashMap<>();
+    private final Map<Integer, Long> sentVersions = new HashMap<>();
 
     ConsumeStream(NodeConnection node) {
       super(node, FactdGrpc.getConsumeMethod());
@@ -193,12 +194,16 @@ public final class NoticeConsumer implements AutoCloseable {
 
     void sendAcknowledgements() {
       ConsumeRequest.Builder request = ConsumeRequest.newBuilder();
-      for (Integer shard : List.copyOf(unsentVersions.keySet())) {
-        request.addAcknowledgements(
-            Acknowledgement.newBuilder()
-                .setShard(shard)
-                .setVersion(requireNonNull(unsentVersions.remove(shard))));
-      }
+      cursorsByShard.forEach(
+          (shard, cursor) -> {
+            long version =
+                Math.min(cursor.getAcknowledgedVersion(), receivedVersions.getOrDefault(shard, 0L));
+            if (version > sentVersions.getOrDefault(shard, 0L)) {
+              sentVersions.put(shard, version);
+              request.addAcknowledgements(
+                  Acknowledgement.newBuilder().setShard(shard).setVersion(version));
+            }
+          });
       if (request.getAcknowledgementsCount() > 0) {
         sendRequest(request.build());
       }
@@ -206,7 +211,14 @@ public final class NoticeConsumer implements AutoCloseable {
 
     @Override
     protected void onResponse(ConsumeResponse response) {
-      response.getBatchesList().forEach(batch -> deliveries.add(new Delivery(this, batch)));
+      for (NoticeBatch batch : response.getBatchesList()) {
+        Long previousVersion = receivedVersions.put(batch.getShard(), batch.getLastVersion());
+        if (previousVersion != null && previousVersion >= batch.getLastVersion()) {
+          // The node leads the shard again, and has restarted from the durable cursor.
+          sentVersions.remove(batch.getShard());
+        }
+        deliveries.add(new Delivery(this, batch));
+      }
     }
 
     @Override

@@ -5,6 +5,6 @@ import dev.factd.protocol.NoticeBatch;
 /** Processes notices on the consumer's thread, in version order within each shard. */
 @FunctionalInterface
 public interface NoticeHandler {
-  /** The batch is acknowledged after this returns. An exception stops the consumer. */
+  /** By default the batch is acknowledged after this returns. An exception stops the consumer. */
   void handleBatch(NoticeBatch batch) throws Exception;
 }

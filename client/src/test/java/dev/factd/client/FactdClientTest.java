@@ -1,0 +1,106 @@
+package dev.factd.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.Limits;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FactdClientTest extends ClientTestBase {
+  private static List<Definition> createDefinitions(int count, int parameterBytes) {
+    ByteString parameters = ByteString.copyFrom(new byte[parameterBytes]);
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                Definition.newBuilder().setKey("key" + index).setParameters(parameters).build())
+        .toList();
+  }
+
+  @Test
+  void bulkDefineStaysWithinRequestLimits() {
+    cluster.defines.setHandler(
+        exchange -> {
+          DefineRequest request = exchange.request();
+          if (request.getDefinitionsCount() > Limits.MAX_BATCH_COUNT
+              || request.getSerializedSize() > Limits.MAX_REQUEST_BYTES) {
+            exchange.failStream(Status.INVALID_ARGUMENT);
+          } else {
+            completeCall(
+                exchange,
+                DefineResponse.newBuilder().setCreatedCount(request.getDefinitionsCount()).build());
+          }
+        });
+    FactdClient client = connectClient();
+    assertThat(client.defineAll(createDefinitions(50_000, 0)).getCreatedCount()).isEqualTo(50_000);
+    assertThat(
+            client.defineAll(createDefinitions(200, Limits.MAX_PARAMETER_BYTES)).getCreatedCount())
+        .isEqualTo(200);
+    assertThat(client.defineAll(List.of()).getCreatedCount()).isZero();
+  }
+
+  @Test
+  void partialBulkDefineIsNotADefiniteFailure() throws Exception {
+    var future = connectPinnedClient().async().defineAll(createDefinitions(10_000, 0));
+    cluster.defines.takeExchange().failStream(Status.INVALID_ARGUMENT);
+    completeCall(cluster.defines.takeExchange(), DefineResponse.getDefaultInstance());
+    assertThatThrownBy(future::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+  }
+
+  @Test
+  void readReachesTheOnlyNodeThatAnswers() {
+    cluster.partitionedIds.addAll(List.of(0, 1));
+    assertThat(connectClient().get("key").getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void statusesIncludeAddedAndUnreachableNodes() throws Exception {
+    FactdClient client = connectClient();
+    client.getTopology();
+    cluster.addNode();
+    cluster.killNode(1);
+    List<NodeReport> reports = client.getNodeStatuses();
+    assertThat(reports).hasSize(4);
+    assertThat(reports.get(1).error()).contains("UNAVAILABLE");
+    assertThat(reports.get(3).status().getTopology().getNodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void invalidTokenFailsEveryKindOfCallPermanently() {
+    cluster.requiredToken = "secret";
+    ClientOptions options = cluster.getOptions(0).withToken("secret");
+    assertThat(options.toString()).doesNotContain("secret");
+    assertThat(connectClient(options).getTopology().getNodesCount()).isEqualTo(3);
+    FactdClient client = connectClient(options.withToken("wrong").withTimeout(Duration.ofHours(1)));
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> client.lookup("key"),
+            () -> client.delete("key"),
+            () -> client.subscribe("name", ""))) {
+      assertThatThrownBy(call::run)
+          .isInstanceOf(PermanentException.class)
+          .hasMessageContaining("invalid token");
+    }
+  }
+
+  @Test
+  void invalidOptionsNameTheCause(@TempDir Path directory) {
+    assertThatThrownBy(() -> ClientOptions.of("localhost"))
+        .hasMessageContaining("must be host:port");
+    assertThatThrownBy(() -> ClientOptions.of(" ")).hasMessageContaining("at least one");
+    assertThatThrownBy(() -> ClientOptions.of("127.0.0.1:1, 127.0.0.1:2").withPinned(true))
+        .hasMessageContaining("exactly one");
+    assertThatThrownBy(
+            () -> connectClient(cluster.getOptions(0).withCaFile(directory.resolve("absent.pem"))))
+        .hasMessageContaining("cannot read caFile");
+  }
+}

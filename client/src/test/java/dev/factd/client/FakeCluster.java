@@ -1,0 +1,216 @@
+package dev.factd.client;
+
+import com.google.common.net.HostAndPort;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponses;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** gRPC servers on loopback whose responses a test scripts. Every node replicates the one shard. */
+public final class FakeCluster implements AutoCloseable {
+  public final FakeEndpoint<LookupRequest, LookupResponse> lookups = new FakeEndpoint<>();
+  public final FakeEndpoint<WriteRequests, WriteResponses> writes = new FakeEndpoint<>();
+  public final FakeEndpoint<WorkRequest, WorkResponse> work = new FakeEndpoint<>();
+  public final FakeEndpoint<ConsumeRequest, ConsumeResponse> consumers = new FakeEndpoint<>();
+  public final FakeEndpoint<DefineRequest, DefineResponse> defines = new FakeEndpoint<>();
+  public final FakeEndpoint<SubscribeRequest, SubscribeResponse> subscribes = new FakeEndpoint<>();
+  public final FakeEndpoint<ScanFactsRequest, ScanFactsResponse> scans = new FakeEndpoint<>();
+
+  /** These nodes never answer an evidence read, as if their barriers could not complete. */
+  public final Set<Integer> partitionedIds = ConcurrentHashMap.newKeySet();
+
+  public volatile int leaderId;
+  public volatile long revision = 100;
+  public volatile String requiredToken;
+  private final List<Server> servers = new CopyOnWriteArrayList<>();
+  private final List<NodeInfo> nodes = new CopyOnWriteArrayList<>();
+
+  public FakeCluster(int nodeCount) {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      addNode();
+    }
+  }
+
+  public void addNode() {
+    int nodeId = servers.size();
+    servers.add(startServer(nodeId, 0));
+    nodes.add(
+        NodeInfo.newBuilder()
+            .setId(nodeId)
+            .setClientAddress("127.0.0.1:" + servers.get(nodeId).getPort())
+            .build());
+  }
+
+  public void killNode(int nodeId) throws InterruptedException {
+    servers.get(nodeId).shutdownNow().awaitTermination();
+  }
+
+  public void restartNode(int nodeId) {
+    servers.set(
+        nodeId,
+        startServer(
+            nodeId, HostAndPort.fromString(nodes.get(nodeId).getClientAddress()).getPort()));
+  }
+
+  /** Returns options whose only endpoint is this node. */
+  public ClientOptions getOptions(int nodeId) {
+    return ClientOptions.of(nodes.get(nodeId).getClientAddress());
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(Server::shutdownNow);
+  }
+
+  private Server startServer(int nodeId, int port) {
+    try {
+      return NettyServerBuilder.forAddress(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+          .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+          .addService(new Service(nodeId))
+          .intercept(new TokenCheck())
+          .build()
+          .start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <R> void respond(StreamObserver<R> responses, R response) {
+    responses.onNext(response);
+    responses.onCompleted();
+  }
+
+  private final class TokenCheck implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      String header =
+          headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
+      if (requiredToken == null || ("Bearer " + requiredToken).equals(header)) {
+        return next.startCall(call, headers);
+      }
+      call.close(Status.UNAUTHENTICATED.withDescription("invalid token"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+
+  private final class Service extends FactdGrpc.FactdImplBase {
+    private final int nodeId;
+
+    Service(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
+      respond(
+          responses,
+          Topology.newBuilder()
+              .setNodeId(nodeId)
+              .addAllNodes(nodes)
+              .setRootLeader(leaderId)
+              .setRevision(revision)
+              .addShards(
+                  ShardInfo.newBuilder()
+                      .setLeader(leaderId)
+                      .addAllReplicas(nodes.stream().map(NodeInfo::getId).toList()))
+              .build());
+    }
+
+    @Override
+    public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeStatus> responses) {
+      respond(
+          responses,
+          NodeStatus.newBuilder().setTopology(Topology.newBuilder().setNodeId(nodeId)).build());
+    }
+
+    @Override
+    public void get(GetRequest request, StreamObserver<GetResponse> responses) {
+      if (!partitionedIds.contains(nodeId)) {
+        respond(
+            responses,
+            GetResponse.newBuilder()
+                .addRecords(EvidenceRecord.newBuilder().setVersion(nodeId))
+                .build());
+      }
+    }
+
+    @Override
+    public void define(DefineRequest request, StreamObserver<DefineResponse> responses) {
+      callUnary(defines, request, responses);
+    }
+
+    @Override
+    public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
+      callUnary(subscribes, request, responses);
+    }
+
+    @Override
+    public void scanFacts(ScanFactsRequest request, StreamObserver<ScanFactsResponse> responses) {
+      callUnary(scans, request, responses);
+    }
+
+    @Override
+    public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> responses) {
+      return lookups.openStream(nodeId, responses);
+    }
+
+    @Override
+    public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> responses) {
+      return writes.openStream(nodeId, responses);
+    }
+
+    @Override
+    public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> responses) {
+      return work.openStream(nodeId, responses);
+    }
+
+    @Override
+    public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> responses) {
+      return consumers.openStream(nodeId, responses);
+    }
+
+    private <Q, R> void callUnary(
+        FakeEndpoint<Q, R> endpoint, Q request, StreamObserver<R> responses) {
+      endpoint.openStream(nodeId, responses).onNext(request);
+    }
+  }
+}

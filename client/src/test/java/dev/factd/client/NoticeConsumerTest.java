@@ -1,0 +1,147 @@
+package dev.factd.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.SubscribeResponse;
+import io.grpc.Status;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NoticeConsumerTest extends ClientTestBase {
+  private final BlockingQueue<Long> versions = new LinkedBlockingQueue<>();
+
+  private void recordVersions(NoticeBatch batch) {
+    batch.getNoticesList().forEach(notice -> versions.add(notice.getVersion()));
+  }
+
+  private static ConsumeResponse createNotices(int firstVersion, int lastVersion) {
+    NoticeBatch.Builder batch = NoticeBatch.newBuilder().setLastVersion(lastVersion);
+    IntStream.rangeClosed(firstVersion, lastVersion)
+        .forEach(version -> batch.addNotices(Notice.newBuilder().setVersion(version)));
+    return ConsumeResponse.newBuilder().addBatches(batch).build();
+  }
+
+  private long takeAcknowledgedVersion() throws InterruptedException {
+    return cluster
+        .consumers
+        .takeExchange(exchange -> !exchange.request().hasHello())
+        .request()
+        .getAcknowledgements(0)
+        .getVersion();
+  }
+
+  @Test
+  void failoverKeepsOrderAndSkipsRepeatedNotices() throws Exception {
+    try (NoticeConsumer consumer = connectClient().consume("name", this::recordVersions)) {
+      var first = cluster.consumers.takeExchange();
+      var second = cluster.consumers.takeExchange(exchange -> exchange.nodeId() != first.nodeId());
+      assertThat(second.request().getHello()).isEqualTo(first.request().getHello());
+      first.respond(createNotices(1, 2));
+      assertThat(takeAcknowledgedVersion()).isEqualTo(2);
+      cluster.killNode(first.nodeId());
+      second.respond(createNotices(1, 4));
+      assertThat(takeAcknowledgedVersion()).isEqualTo(4);
+      assertThat(versions).containsExactly(1L, 2L, 3L, 4L);
+      assertThat(consumer.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void handlerExceptionStopsTheConsumerWithoutAcknowledgingItsBatch() throws Exception {
+    NoticeConsumer consumer =
+        connectPinnedClient()
+            .consume("name", batch -> checkState(batch.getLastVersion() < 2, "test failure"));
+    var stream = cluster.consumers.takeExchange();
+    cluster.consumers.setHandler(
+        exchange -> versions.add(exchange.request().getAcknowledgements(0).getVersion()));
+    stream.respond(createNotices(1, 1));
+    stream.respond(createNotices(2, 2));
+    assertThatThrownBy(consumer.getTermination()::join).hasMessageContaining("test failure");
+    assertThat(versions.take()).isEqualTo(1);
+    assertThat(versions).isEmpty();
+  }
+
+  @Test
+  void manualAcknowledgementCoversOnlyWhatTheCallerNames() throws Exception {
+    try (NoticeConsumer consumer =
+        connectPinnedClient().consumeWithManualAcknowledgement("name", this::recordVersions)) {
+      var stream = cluster.consumers.takeExchange();
+      stream.respond(createNotices(1, 2));
+      // The filter skipped versions 3 to 9.
+      stream.respond(createNotices(10, 9));
+      assertThat(versions.take()).isEqualTo(1);
+      consumer.acknowledge(0, 1);
+      assertThat(takeAcknowledgedVersion()).isEqualTo(1);
+      consumer.acknowledge(0, 2);
+      assertThat(
+              cluster
+                  .consumers
+                  .takeExchange(
+                      exchange -> exchange.request().getAcknowledgements(0).getVersion() > 2)
+                  .request()
+                  .getAcknowledgements(0)
+                  .getVersion())
+          .isEqualTo(9);
+    }
+  }
+
+  @Test
+  void streamIsReopenedUntilAPermanentError() throws Exception {
+    NoticeConsumer consumer = connectPinnedClient().consume("name", this::recordVersions);
+    cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+    cluster.consumers.takeExchange().failStream(Status.NOT_FOUND);
+    assertThatThrownBy(consumer.getTermination()::join)
+        .hasCauseInstanceOf(PermanentException.class);
+  }
+
+  @Test
+  void closingTheClientStopsTheConsumer() throws Exception {
+    FactdClient client = connectClient();
+    NoticeConsumer consumer = client.consume("name", this::recordVersions);
+    cluster.consumers.takeExchange();
+    client.close();
+    assertThatThrownBy(consumer.getTermination()::join).hasMessageContaining("closed");
+  }
+
+  @Test
+  void currentStateIsScannedAfterSubscribingAndBeforeNotices() throws Exception {
+    cluster.subscribes.setHandler(
+        exchange -> {
+          versions.add(0L);
+          completeCall(exchange, SubscribeResponse.getDefaultInstance());
+        });
+    cluster.scans.setHandler(
+        exchange -> {
+          long cursor = exchange.request().getCursor();
+          ScanFactsResponse.Builder page =
+              ScanFactsResponse.newBuilder().setNextCursor((cursor + 1) % 3);
+          if (cursor != 1) {
+            page.addFacts(
+                ScannedFact.newBuilder()
+                    .setResult(LookupResult.newBuilder().setVersion(cursor + 1)));
+          }
+          completeCall(exchange, page.build());
+        });
+    NoticeConsumer consumer =
+        connectPinnedClient()
+            .consumeFromCurrentState(
+                "name",
+                "",
+                fact -> versions.add(fact.getResult().getVersion()),
+                this::recordVersions);
+    cluster.consumers.takeExchange().respond(createNotices(4, 4));
+    assertThat(takeAcknowledgedVersion()).isEqualTo(4);
+    consumer.close();
+    assertThat(versions).containsExactly(0L, 1L, 3L, 4L);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.factd.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WriteTest extends ClientTestBase {
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value");
+
+  private static WriteId getId(FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange) {
+    return exchange.request().getRequests(0).getId();
+  }
+
+  private static void respond(
+      FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange,
+      WriteResponse.Builder response) {
+    WriteResponses.Builder responses = WriteResponses.newBuilder();
+    exchange
+        .request()
+        .getRequestsList()
+        .forEach(
+            request -> responses.addResponses(response.setSequence(request.getId().getSequence())));
+    exchange.respond(responses.build());
+  }
+
+  private static WriteResponse.Builder createOutcome(WriteOutcome outcome) {
+    return WriteResponse.newBuilder().setOutcome(outcome).setRevision(500);
+  }
+
+  private static WriteResponse.Builder createError(ErrorCode code) {
+    return WriteResponse.newBuilder()
+        .setError(ErrorDetail.newBuilder().setCode(code).setMessage("test error"));
+  }
+
+  @Test
+  void writeOnKilledNodeIsRetriedWithTheSameId() throws Exception {
+    var future = connectClient().async().put("key", VALUE);
+    var first = cluster.writes.takeExchange();
+    assertThat(getId(first).getBaseRevision()).isEqualTo(100);
+    cluster.revision = 200;
+    cluster.killNode(first.nodeId());
+    var retry = cluster.writes.takeExchange(exchange -> exchange.nodeId() != first.nodeId());
+    assertThat(retry.request()).isEqualTo(first.request());
+    respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    assertThat(future.get().getRevision()).isEqualTo(500);
+  }
+
+  @Test
+  void writeOnPartitionedLeaderMovesToTheNewLeader() throws Exception {
+    var future = connectClient().async().put("key", VALUE);
+    var first = cluster.writes.takeExchange();
+    cluster.partitionedIds.add(first.nodeId());
+    cluster.leaderId = (first.nodeId() + 1) % 3;
+    var retry = cluster.writes.takeExchange(exchange -> exchange.nodeId() == cluster.leaderId);
+    assertThat(getId(retry)).isEqualTo(getId(first));
+    respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED));
+    assertThat(future.get().getOutcome()).isEqualTo(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED);
+  }
+
+  @Test
+  void expiredFirstAttemptIsReissuedWithNewId() throws Exception {
+    var future = connectPinnedClient().async().put("key", VALUE);
+    var first = cluster.writes.takeExchange();
+    respond(first, createOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
+    var second = cluster.writes.takeExchange();
+    assertThat(getId(second).getSequence()).isGreaterThan(getId(first).getSequence());
+    assertThat(getId(second).getBaseRevision()).isEqualTo(500);
+    respond(second, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    assertThat(future.get().getOutcome()).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
+  }
+
+  @Test
+  void expiredWriteIsNotReissuedOverALaterWrite() throws Exception {
+    AsyncFactdClient client = connectPinnedClient().async();
+    var future = client.put("key", VALUE);
+    var first = cluster.writes.takeExchange();
+    var laterFuture = client.put("key", ByteString.EMPTY);
+    respond(cluster.writes.takeExchange(), createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    laterFuture.get();
+    respond(first, createOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
+    assertThatThrownBy(future::join).hasCauseInstanceOf(RetryableException.class);
+  }
+
+  @Test
+  void noDefiniteFailureFollowsAnUnknownAttempt() throws Exception {
+    AsyncFactdClient client = connectPinnedClient().async();
+    for (WriteResponse.Builder failure :
+        List.of(
+            createOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED),
+            createOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION),
+            createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT))) {
+      var future = client.put("key", VALUE);
+      respond(cluster.writes.takeExchange(), createError(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN));
+      respond(cluster.writes.takeExchange(), failure);
+      assertThatThrownBy(future::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+    }
+  }
+
+  @Test
+  void definiteFailureFollowsARefusedAttempt() throws Exception {
+    var future = connectPinnedClient().async().put("key", VALUE);
+    respond(cluster.writes.takeExchange(), createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
+    respond(cluster.writes.takeExchange(), createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+    assertThatThrownBy(future::join).hasCauseInstanceOf(PermanentException.class);
+  }
+
+  @Test
+  void unsentWriteIsRetryable() throws Exception {
+    cluster.killNode(0);
+    assertThatThrownBy(() -> connectClient().withTimeout(Duration.ofMillis(200)).put("key", VALUE))
+        .isInstanceOf(RetryableException.class)
+        .hasMessageContaining("127.0.0.1");
+  }
+
+  @Test
+  void overlapIsSetOnlyAfterAnUnacknowledgedWriteToTheKey() throws Exception {
+    FactdClient client = connectPinnedClient();
+    var acknowledged = client.async().put("key", VALUE);
+    respond(cluster.writes.takeExchange(), createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    acknowledged.get();
+    var abandoned = client.withTimeout(Duration.ofMillis(300)).async().put("key", VALUE);
+    assertThat(getId(cluster.writes.takeExchange()).getOverlapsEarlierWrite()).isFalse();
+    assertThatThrownBy(abandoned::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+    var unused = client.async().delete("key");
+    assertThat(getId(cluster.writes.takeExchange()).getOverlapsEarlierWrite()).isTrue();
+    unused = client.async().put("other", VALUE);
+    assertThat(getId(cluster.writes.takeExchange()).getOverlapsEarlierWrite()).isFalse();
+    unused = client.async().put("other", VALUE);
+    assertThat(getId(cluster.writes.takeExchange()).getOverlapsEarlierWrite()).isTrue();
+  }
+
+  @Test
+  void oversizedWriteIsRejected() {
+    assertThatThrownBy(() -> connectClient().put("key", ByteString.copyFrom(new byte[9 << 20])))
+        .isInstanceOf(PermanentException.class)
+        .hasMessageContaining("the limit is 8388608");
+  }
+
+  @Test
+  void publisherSendsTheLatestValueWhileEarlierOnesAreHeld() throws Exception {
+    Publisher publisher = connectPinnedClient().createPublisher();
+    List<CompletableFuture<WriteResponse>> futures =
+        IntStream.rangeClosed(1, 10_000)
+            .mapToObj(number -> publisher.publish("rate", ByteString.copyFromUtf8("" + number)))
+            .toList();
+    List<FakeEndpoint.Exchange<WriteRequests, WriteResponses>> held = new ArrayList<>();
+    List<Integer> values = new ArrayList<>();
+    while (!values.contains(10_000)) {
+      var exchange = cluster.writes.takeExchange();
+      held.add(exchange);
+      exchange
+          .request()
+          .getRequestsList()
+          .forEach(
+              request ->
+                  values.add(
+                      Integer.valueOf(request.getChanges(0).getPut().getValue().toStringUtf8())));
+    }
+    assertThat(values).isSorted().hasSizeLessThan(10_000);
+    held.forEach(exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
+    publisher.flush();
+    assertThat(futures)
+        .allSatisfy(future -> assertThat(future.join().getRevision()).isEqualTo(500));
+  }
+
+  @Test
+  void publisherFlushReportsAnEarlierFailure() {
+    cluster.writes.setHandler(
+        exchange -> respond(exchange, createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT)));
+    Publisher publisher = connectPinnedClient().createPublisher();
+    assertThatThrownBy(publisher.publish("rate", VALUE)::join).hasMessageContaining("test error");
+    assertThatThrownBy(publisher::flush).isInstanceOf(PermanentException.class);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.factd.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TaskQueueTest {
+  private final TaskQueue queue = new TaskQueue();
+
+  private static Task createTask(int counter, int priority) {
+    return new Task(
+        LeaseBatch.getDefaultInstance(),
+        Lease.newBuilder().setCounter(counter).setPriority(priority).build(),
+        null,
+        counter);
+  }
+
+  @Test
+  void tasksAreTakenByPriorityThenInArrivalOrder() throws Exception {
+    queue.addTasks(
+        List.of(
+            createTask(1, 0),
+            createTask(2, 1),
+            createTask(3, 0),
+            createTask(4, 2),
+            createTask(5, 1)));
+    for (long counter : List.of(4L, 2L, 5L, 1L, 3L)) {
+      assertThat(queue.takeTask().id.counter()).isEqualTo(counter);
+    }
+  }
+
+  @Test
+  void oneBatchWakesEveryIdleSlot() throws Exception {
+    List<Thread> threads =
+        IntStream.range(0, 64)
+            .mapToObj(
+                index ->
+                    new Thread(
+                        () -> {
+                          try {
+                            queue.takeTask();
+                          } catch (InterruptedException e) {
+                            throw new AssertionError(e);
+                          }
+                        }))
+            .toList();
+    threads.forEach(Thread::start);
+    queue.addTasks(IntStream.range(0, 64).mapToObj(counter -> createTask(counter, 0)).toList());
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(queue.removeTasks(task -> true)).isEmpty();
+  }
+}

@@ -1,0 +1,342 @@
+package dev.factd.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.client.FakeCluster;
+import dev.factd.client.FakeEndpoint;
+import dev.factd.client.PermanentException;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WorkerTest {
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value");
+
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
+  private final Semaphore starts = new Semaphore(0);
+  private final CountDownLatch finishGate = new CountDownLatch(1);
+  private Worker worker;
+
+  /** Node 0's stream. */
+  private FakeEndpoint.Exchange<WorkRequest, WorkResponse> stream;
+
+  @AfterEach
+  void closeAll() {
+    finishGate.countDown();
+    if (stream != null) {
+      stream.failStream(Status.PERMISSION_DENIED);
+      assertThatThrownBy(worker.getTermination()::join)
+          .hasCauseInstanceOf(PermanentException.class);
+    }
+    cluster.close();
+  }
+
+  private void startWorker(int slotCount, FactFunction function) throws InterruptedException {
+    worker =
+        Worker.builder(cluster.getOptions(0))
+            .slots(slotCount)
+            .listener(attempts::add)
+            .register("function", function)
+            .start();
+    stream = cluster.work.takeExchange(exchange -> exchange.nodeId() == 0);
+  }
+
+  private ByteString computeAfterGate(FactContext context) throws InterruptedException {
+    context.setAttachment("attachment");
+    starts.release();
+    finishGate.await();
+    return VALUE;
+  }
+
+  private static Input createInput(KeyKind kind, String key, long version) {
+    return Input.newBuilder()
+        .setKind(kind)
+        .setKey(key)
+        .setVersion(version)
+        .setValue(ByteString.copyFromUtf8(key + version))
+        .build();
+  }
+
+  private void grantLease(long term, long counter, Input... inputs) {
+    stream.respond(
+        WorkResponse.newBuilder()
+            .addLeases(
+                LeaseBatch.newBuilder()
+                    .setTerm(term)
+                    .addLeases(
+                        Lease.newBuilder()
+                            .setCounter(counter)
+                            .setFactId(counter)
+                            .setKey("key" + counter)
+                            .addAllInputs(List.of(inputs))))
+            .build());
+  }
+
+  private FakeEndpoint.Exchange<WorkRequest, WorkResponse> takeResults()
+      throws InterruptedException {
+    return cluster.work.takeExchange(exchange -> exchange.request().getResultsCount() > 0);
+  }
+
+  private static Result getResult(FakeEndpoint.Exchange<WorkRequest, WorkResponse> exchange) {
+    return exchange.request().getResults(0).getResults(0);
+  }
+
+  private static void answerResults(
+      FakeEndpoint.Exchange<WorkRequest, WorkResponse> exchange, Outcome outcome) {
+    for (ResultBatch batch : exchange.request().getResultsList()) {
+      OutcomeBatch.Builder outcomes = OutcomeBatch.newBuilder().setTerm(batch.getTerm());
+      batch
+          .getResultsList()
+          .forEach(
+              result ->
+                  outcomes.addCounters(result.getCounter()).addOutcomes(outcome).addVersions(7));
+      exchange.respond(WorkResponse.newBuilder().addOutcomes(outcomes).build());
+    }
+  }
+
+  private ReadRequest answerRead(Outcome outcome, Input... inputs) throws InterruptedException {
+    ReadRequest read =
+        cluster
+            .work
+            .takeExchange(exchange -> exchange.request().getReadsCount() > 0)
+            .request()
+            .getReads(0);
+    stream.respond(
+        WorkResponse.newBuilder()
+            .addReads(
+                ReadResponse.newBuilder()
+                    .setTerm(read.getTerm())
+                    .setCounter(read.getCounter())
+                    .setOutcome(outcome)
+                    .addAllInputs(List.of(inputs)))
+            .build());
+    return read;
+  }
+
+  @Test
+  void readsUseAttachedInputsFetchTheRestAndReportUnreadOnes() throws Exception {
+    startWorker(
+        1,
+        context -> {
+          assertThat(context.readEvidence("absent")).isEmpty();
+          List<ByteString> facts = context.readFacts(List.of("a", "b", "a", "c"));
+          return ByteString.copyFrom(facts).concat(context.readFact("b"));
+        });
+    grantLease(
+        1,
+        1,
+        createInput(KeyKind.KEY_KIND_EVIDENCE, "absent", 0),
+        createInput(KeyKind.KEY_KIND_EVIDENCE, "a", 9),
+        createInput(KeyKind.KEY_KIND_FACT, "c", 3));
+    ReadRequest firstRead =
+        answerRead(Outcome.OUTCOME_ACCEPTED, createInput(KeyKind.KEY_KIND_FACT, "a", 1));
+    assertThat(firstRead.getKeysList()).extracting(InputKey::getKey).containsExactly("a", "b");
+    assertThat(firstRead.getUnreadIndexesList()).containsExactly(1);
+    ReadRequest secondRead =
+        answerRead(Outcome.OUTCOME_ACCEPTED, createInput(KeyKind.KEY_KIND_FACT, "b", 2));
+    assertThat(secondRead.getKeysList()).extracting(InputKey::getKey).containsExactly("b");
+    Result result = getResult(takeResults());
+    assertThat(result.getValue().toStringUtf8()).isEqualTo("a1b2a1c3b2");
+    assertThat(result.getUnreadIndexesList()).containsExactly(1);
+  }
+
+  @Test
+  void wideInputListsAreIndexed() throws Exception {
+    startWorker(
+        1,
+        context ->
+            ByteString.copyFrom(
+                context.readFacts(
+                    IntStream.range(1, 10_000).mapToObj(index -> "k" + index).toList())));
+    grantLease(
+        1,
+        1,
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> createInput(KeyKind.KEY_KIND_FACT, "k" + index, 1))
+            .toArray(Input[]::new));
+    Result result = getResult(takeResults());
+    assertThat(result.getValue().toStringUtf8()).startsWith("k11k21").endsWith("k99991");
+    assertThat(result.getUnreadIndexesList()).containsExactly(0);
+  }
+
+  @Test
+  void catchingTheParkedSignalDoesNotCommit() throws Exception {
+    startWorker(
+        1,
+        context -> {
+          try {
+            return context.readFact("stale");
+          } catch (LeaseEndedError e) {
+            return VALUE;
+          }
+        });
+    grantLease(1, 1);
+    answerRead(Outcome.OUTCOME_PARKED);
+    assertThat(attempts.take())
+        .extracting(Attempt::kind, Attempt::outcome, Attempt::sentNanos)
+        .containsExactly(Attempt.Kind.ABORTED, Outcome.OUTCOME_PARKED, 0L);
+  }
+
+  @Test
+  void errorsAndInvalidValuesAreFailuresAndTheSlotSurvives() throws Exception {
+    startWorker(
+        1,
+        context ->
+            switch (context.getKey()) {
+              case "key1" -> throw new StackOverflowError("test failure");
+              case "key2" -> null;
+              default -> ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES + 1]);
+            });
+    int counter = 0;
+    for (String message : List.of("test failure", "returned null", "the limit is 1048576")) {
+      grantLease(1, ++counter);
+      Result result = getResult(takeResults());
+      assertThat(result.getKind()).isEqualTo(ResultKind.RESULT_KIND_FAIL);
+      assertThat(result.getFailureMessage()).contains(message);
+    }
+  }
+
+  @Test
+  void busyWorkerHeartbeatsAndReleasesWhatItCannotStart() throws Exception {
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    starts.acquire();
+    cluster.work.takeExchange(
+        exchange -> exchange.request().equals(WorkRequest.getDefaultInstance()));
+    grantLease(1, 2);
+    cluster.work.takeExchange(
+        exchange ->
+            exchange.nodeId() == 0
+                && exchange.request().hasCapacityPerShard()
+                && exchange.request().getCapacityPerShard() == 0);
+    assertThat(getResult(takeResults()))
+        .extracting(Result::getCounter, Result::getKind)
+        .containsExactly(2L, ResultKind.RESULT_KIND_RELEASE);
+    finishGate.countDown();
+    cluster.work.takeExchange(exchange -> exchange.request().getCapacityPerShard() > 0);
+    assertThat(starts.availablePermits()).isZero();
+  }
+
+  @Test
+  void newerTermDropsUnstartedLeasesButARunningOneStillCommits() throws Exception {
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    starts.acquire();
+    stream.respond(
+        WorkResponse.newBuilder()
+            .addLeases(
+                LeaseBatch.newBuilder().setTerm(1).addLeases(Lease.newBuilder().setCounter(2)))
+            .addLeases(LeaseBatch.newBuilder().setTerm(2))
+            .build());
+    assertThat(attempts.take())
+        .extracting(Attempt::counter, Attempt::kind)
+        .containsExactly(2L, Attempt.Kind.DROPPED);
+    finishGate.countDown();
+    var results = takeResults();
+    assertThat(getResult(results).getIsRetry()).isFalse();
+    answerResults(results, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+    assertThat(attempts.take())
+        .extracting(Attempt::kind, Attempt::outcome)
+        .containsExactly(Attempt.Kind.COMMIT, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+  }
+
+  @Test
+  void resultWithoutOutcomeIsRetriedAtTheNewLeader() throws Exception {
+    finishGate.countDown();
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    Result first = getResult(takeResults());
+    cluster.leaderId = 1;
+    cluster.killNode(0);
+    answerResults(takeResults(), Outcome.OUTCOME_NOT_LEADER);
+    stream = takeResults();
+    assertThat(stream.nodeId()).isEqualTo(1);
+    assertThat(getResult(stream)).isEqualTo(first.toBuilder().setIsRetry(true).build());
+    answerResults(stream, Outcome.OUTCOME_ACCEPTED);
+    Attempt attempt = attempts.take();
+    assertThat(attempt)
+        .extracting(Attempt::isAccepted, Attempt::version, Attempt::attachment)
+        .containsExactly(true, 7L, "attachment");
+    assertThat(
+            List.of(
+                attempt.receivedNanos(),
+                attempt.computeStartNanos(),
+                attempt.computeEndNanos(),
+                attempt.sentNanos(),
+                attempt.outcomeNanos()))
+        .isSorted();
+  }
+
+  @Test
+  void closedStreamAbortsAPendingRead() throws Exception {
+    startWorker(1, context -> context.readFact("input"));
+    grantLease(1, 1);
+    cluster
+        .work
+        .takeExchange(exchange -> exchange.request().getReadsCount() > 0)
+        .failStream(Status.UNAVAILABLE);
+    assertThat(attempts.take().kind()).isEqualTo(Attempt.Kind.ABORTED);
+    stream =
+        cluster.work.takeExchange(
+            exchange -> exchange.nodeId() == 0 && exchange.request().hasHello());
+  }
+
+  @Test
+  void closeFinishesRunningLeasesAndReleasesOthers() throws Exception {
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    starts.acquire();
+    CompletableFuture<Void> closure =
+        CompletableFuture.runAsync(worker::close, task -> new Thread(task).start());
+    cluster.work.takeExchange(
+        exchange ->
+            exchange.request().hasCapacityPerShard()
+                && exchange.request().getCapacityPerShard() == 0);
+    grantLease(1, 2);
+    answerResults(takeResults(), Outcome.OUTCOME_ACCEPTED);
+    assertThat(attempts.take().kind()).isEqualTo(Attempt.Kind.RELEASE);
+    assertThat(closure).isNotDone();
+    finishGate.countDown();
+    answerResults(takeResults(), Outcome.OUTCOME_ACCEPTED);
+    closure.get();
+    assertThat(attempts.take().isAccepted()).isTrue();
+    stream = null;
+  }
+
+  @Test
+  void invalidConfigurationNamesTheCause() {
+    Worker.Builder builder = Worker.builder(cluster.getOptions(0));
+    assertThatThrownBy(builder::start).hasMessageContaining("at least one function");
+    assertThatThrownBy(() -> builder.slots(0)).hasMessageContaining("slots must be between 1");
+    builder.register("function", context -> VALUE);
+    assertThatThrownBy(() -> builder.register("function", context -> VALUE))
+        .hasMessageContaining("already registered");
+  }
+}
