@@ -1,4 +1,4 @@
-# Sourced by the scripts beside it. Exports JAVA_HOME with Java 25 or newer, or exits with a message.
+# Source this file from bash. It exports JAVA_HOME with Java 25 or newer, or fails with a message.
 
 is_supported_jdk() {
   [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"([0-9]+) ]] &&
@@ -17,8 +17,8 @@ find_jdk() {
     fi
   done
   echo "factd: found no JDK 25 or newer. Install one (https://adoptium.net), and set JAVA_HOME to it." >&2
-  exit 1
+  return 1
 }
 
-find_jdk
 export JAVA_HOME
+find_jdk

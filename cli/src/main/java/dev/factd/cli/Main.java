@@ -1,7 +1,31 @@
 package dev.factd.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.factd.cli.cluster.ClusterCommand;
+import dev.factd.cli.common.ErrorReporter;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.demo.DemoCommand;
+import dev.factd.cli.evidence.DeleteCommand;
+import dev.factd.cli.evidence.GetCommand;
+import dev.factd.cli.evidence.HoldCommand;
+import dev.factd.cli.evidence.PutCommand;
+import dev.factd.cli.facts.DefineCommand;
+import dev.factd.cli.facts.ExplainCommand;
+import dev.factd.cli.facts.FunctionCommand;
+import dev.factd.cli.facts.InvalidateCommand;
+import dev.factd.cli.facts.LookupCommand;
+import dev.factd.cli.facts.RedefineCommand;
+import dev.factd.cli.notices.SubscriptionCommand;
+import dev.factd.cli.notices.WatchCommand;
+import dev.factd.cli.status.StatusCommand;
+import dev.factd.cli.transfer.ExportCommand;
+import dev.factd.cli.transfer.ImportCommand;
+import java.io.PrintWriter;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code factd} command. */
@@ -9,14 +33,64 @@ import picocli.CommandLine.ScopeType;
     name = "factd",
     description = "Stores derived facts, and repairs them when they go stale.",
     mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    usageHelpWidth = 100,
+    abbreviateSynopsis = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      StatusCommand.class,
+      PutCommand.class,
+      GetCommand.class,
+      DeleteCommand.class,
+      DefineCommand.class,
+      RedefineCommand.class,
+      InvalidateCommand.class,
+      LookupCommand.class,
+      ExplainCommand.class,
+      WatchCommand.class,
+      SubscriptionCommand.class,
+      FunctionCommand.class,
+      HoldCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    PrintWriter error = new PrintWriter(System.err, true, UTF_8);
+    System.exit(runCommand(output, error, arguments));
+  }
+
+  /** Runs one command in this JVM, and returns its {@link ExitStatus}. */
+  public static int runCommand(PrintWriter output, PrintWriter error, String... arguments) {
+    // The JVM silently replaces bytes that the locale cannot decode.
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      error.println(
+          "factd: an argument is not valid text in the locale's character set. Set LC_ALL to a"
+              + " UTF-8 locale, or use 'put --value-file' for binary values.");
+      return ExitStatus.INVALID_INPUT;
+    }
+    ErrorReporter reporter = new ErrorReporter();
+    CommandLine command =
+        new CommandLine(new Main())
+            .setOut(output)
+            .setErr(error)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(reporter)
+            .setExecutionExceptionHandler(reporter);
+    return arguments.length == 0 ? command.execute("--help") : command.execute(arguments);
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"factd " + Main.class.getPackage().getImplementationVersion()};
+    }
   }
 }

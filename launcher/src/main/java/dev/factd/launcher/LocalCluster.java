@@ -3,6 +3,7 @@ package dev.factd.launcher;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
+import dev.factd.client.ClientOptions;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardInfo;
 import java.io.IOException;
@@ -11,11 +12,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of real node processes on loopback. Node i keeps its data in {@code node-i} and its log
@@ -44,6 +47,13 @@ public final class LocalCluster implements AutoCloseable {
     return new Builder(directory);
   }
 
+  /** Returns a value for {@link Builder#setBasePort} whose ports are free now. */
+  public static int findFreeBasePort(int nodeCount) throws IOException {
+    try (PortBlock ports = PortBlock.reserveAny(nodeCount)) {
+      return ports.getClientPort(0);
+    }
+  }
+
   /** The default is three nodes on free ports, with fault injection and without HTTP. */
   public static final class Builder {
     private final Path directory;
@@ -51,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<String> jvmOptions = new ArrayList<>();
     private int nodeCount = 3;
     private int basePort;
+    private @Nullable Path credentialsDirectory;
     private boolean isHttpEnabled;
     private boolean isDetached;
 
@@ -81,7 +92,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Node i gets gRPC port base + i, peer port base + 100 + i and HTTP port base + 200 + i. */
     public Builder setBasePort(int value) {
+      checkArgument(
+          value >= 1 && value <= PortBlock.MAX_BASE_PORT,
+          "The base port must be from 1 to %s, but is %s",
+          PortBlock.MAX_BASE_PORT,
+          value);
       basePort = value;
+      return this;
+    }
+
+    /** Requires TLS and tokens. {@code factd credentials generate} fills the directory. */
+    public Builder setCredentialsDirectory(Path value) {
+      credentialsDirectory = value.toAbsolutePath();
       return this;
     }
 
@@ -101,21 +123,28 @@ public final class LocalCluster implements AutoCloseable {
       Files.createDirectories(directory);
       PortBlock ports =
           basePort == 0 ? PortBlock.reserveAny(nodeCount) : PortBlock.reserve(basePort, nodeCount);
-      LocalCluster cluster =
-          new LocalCluster(
-              ports,
-              IntStream.range(0, nodeCount)
-                  .mapToObj(nodeId -> new LocalNode(nodeId, ports, this))
-                  .toList());
+      List<LocalNode> nodes = new ArrayList<>();
+      LocalCluster cluster = new LocalCluster(ports, Collections.unmodifiableList(nodes));
       try {
-        for (LocalNode node : cluster.nodes) {
-          node.restart();
+        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+          nodes.add(new LocalNode(nodeId, ports, this));
+          nodes.getLast().restart();
         }
         return cluster;
       } catch (IOException e) {
         cluster.close();
         throw e;
       }
+    }
+
+    /** Adds the CA certificate and the admin token, if the cluster has credentials. */
+    ClientOptions createClientOptions(String endpoint) throws IOException {
+      ClientOptions options = ClientOptions.of(endpoint);
+      return credentialsDirectory == null
+          ? options
+          : options
+              .withCaFile(credentialsDirectory.resolve("ca.pem"))
+              .withToken(Files.readString(credentialsDirectory.resolve("admin.token")).strip());
     }
 
     Path getDirectory() {
@@ -142,6 +171,10 @@ public final class LocalCluster implements AutoCloseable {
               .addArguments(serverArguments);
       if (isHttpEnabled) {
         process.addArguments("--http-port", Integer.toString(ports.getHttpPort(nodeId)));
+      }
+      if (credentialsDirectory != null) {
+        process.addArguments(
+            "--security-directory", credentialsDirectory.resolve("node-" + nodeId).toString());
       }
       if (!isDetached) {
         process.addArguments("--enable-fault-injection");

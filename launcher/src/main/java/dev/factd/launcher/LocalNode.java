@@ -1,12 +1,9 @@
 package dev.factd.launcher;
 
-import dev.factd.protocol.FactdGrpc;
-import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
 import dev.factd.protocol.NodeStatus;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +24,12 @@ public final class LocalNode {
   private final Path logFile;
   private final FaultFile faultFile;
   private final JavaProcess.Builder processBuilder;
+  private final ClientOptions statusOptions;
 
   /** Every process of this node so far. Only the last one may be alive. */
   private final List<JavaProcess> processes = new CopyOnWriteArrayList<>();
 
-  LocalNode(int id, PortBlock ports, LocalCluster.Builder cluster) {
+  LocalNode(int id, PortBlock ports, LocalCluster.Builder cluster) throws IOException {
     this.id = id;
     this.ports = ports;
     Path directory = cluster.getDirectory();
@@ -40,6 +38,8 @@ public final class LocalNode {
     logFile = directory.resolve("node-" + id + ".log");
     faultFile = new FaultFile(directory.resolve("faults-" + id + ".properties"));
     processBuilder = cluster.describeProcess(id, ports, dataDirectory, logFile);
+    statusOptions =
+        cluster.createClientOptions(getEndpoint()).withPinned(true).withTimeout(STATUS_TIMEOUT);
   }
 
   public int getId() {
@@ -137,18 +137,10 @@ public final class LocalNode {
     if (!isAlive() || getProcess().isPaused()) {
       return Optional.empty();
     }
-    // A new channel has no reconnection backoff from the time when the node was down.
-    ManagedChannel channel =
-        Grpc.newChannelBuilder(getEndpoint(), InsecureChannelCredentials.create()).build();
-    try {
-      return Optional.of(
-          FactdGrpc.newBlockingStub(channel)
-              .withDeadlineAfter(STATUS_TIMEOUT)
-              .getNodeStatus(GetNodeStatusRequest.getDefaultInstance()));
-    } catch (StatusRuntimeException _) {
+    try (FactdClient client = FactdClient.connect(statusOptions)) {
+      return Optional.of(client.getNodeStatus());
+    } catch (FactdException _) {
       return Optional.empty();
-    } finally {
-      channel.shutdownNow();
     }
   }
 

@@ -16,6 +16,7 @@ final class PortBlock implements AutoCloseable {
   static final int MAX_NODE_COUNT = 99;
 
   private static final int BLOCK_SIZE = 300;
+  static final int MAX_BASE_PORT = 65_536 - BLOCK_SIZE;
 
   // Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
   private static final int FIRST_PORT = 10_000;

@@ -1,0 +1,19 @@
+package dev.factd.cli.common;
+
+import dev.factd.client.FactdClient;
+import picocli.CommandLine.Mixin;
+
+/** A command that calls a cluster. */
+public abstract class ClientCommand extends OutputCommand {
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+
+  /** Returns the {@link ExitStatus}. */
+  protected abstract int execute(FactdClient client) throws Exception;
+
+  @Override
+  public final Integer call() throws Exception {
+    try (FactdClient client = connection.connect()) {
+      return execute(client);
+    }
+  }
+}

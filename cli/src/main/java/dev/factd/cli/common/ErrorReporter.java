@@ -1,0 +1,89 @@
+package dev.factd.cli.common;
+
+import dev.factd.client.FactdException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns an expected failure into a message on standard error and an exit status. */
+public final class ErrorReporter
+    implements CommandLine.IExecutionExceptionHandler, CommandLine.IParameterExceptionHandler {
+
+  @Override
+  public int handleParseException(ParameterException exception, String[] arguments) {
+    CommandLine command = exception.getCommandLine();
+    PrintWriter error = command.getErr();
+    error.println("factd: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, error);
+    error.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return ExitStatus.INVALID_INPUT;
+  }
+
+  @Override
+  public int handleExecutionException(
+      Exception exception, CommandLine command, ParseResult parseResult) throws Exception {
+    CommandException failure = classifyFailure(exception);
+    if (command.getParseResult().hasMatchedOption("--json")) {
+      Map<String, Object> object = new LinkedHashMap<>();
+      object.put("error", failure.getMessage());
+      object.put("exit_status", failure.getExitStatus());
+      command.getErr().println(Json.format(object));
+    } else {
+      command.getErr().println("factd: " + failure.getMessage());
+    }
+    return failure.getExitStatus();
+  }
+
+  /** Rethrows an unexpected exception, so that picocli prints its stack trace. */
+  private static CommandException classifyFailure(Exception exception) throws Exception {
+    boolean isWrapper =
+        exception instanceof ExecutionException
+            || exception instanceof CompletionException
+            || exception instanceof UncheckedIOException;
+    if (isWrapper && exception.getCause() instanceof Exception cause) {
+      return classifyFailure(cause);
+    }
+    String message = String.valueOf(exception.getMessage());
+    return switch (exception) {
+      case CommandException e -> e;
+      case FactdException e -> classifyClientFailure(e, message);
+      case IllegalArgumentException _ -> CommandException.invalidInput(message);
+      case NoSuchFileException _ ->
+          CommandException.invalidInput(message + ": no such file or directory");
+      case AccessDeniedException _ ->
+          new CommandException(ExitStatus.FAILURE, message + ": permission denied");
+      case IOException _, TimeoutException _ -> new CommandException(ExitStatus.FAILURE, message);
+      default -> throw exception;
+    };
+  }
+
+  private static CommandException classifyClientFailure(FactdException exception, String message) {
+    return switch (exception.getCode()) {
+      case ERROR_CODE_INVALID_ARGUMENT -> CommandException.invalidInput(message);
+      case ERROR_CODE_NOT_FOUND -> new CommandException(ExitStatus.NOT_FOUND, message);
+      case ERROR_CODE_FAILED_PRECONDITION -> new CommandException(ExitStatus.CONFLICT, message);
+      case ERROR_CODE_UNAVAILABLE ->
+          new CommandException(
+              ExitStatus.UNAVAILABLE,
+              message
+                  + "\nCheck that a majority of the nodes run, and check --endpoints or FACTD_ENDPOINTS.");
+      case ERROR_CODE_OVERLOADED -> new CommandException(ExitStatus.UNAVAILABLE, message);
+      case ERROR_CODE_OUTCOME_UNKNOWN ->
+          new CommandException(
+              ExitStatus.OUTCOME_UNKNOWN,
+              message + "\nThe change may or may not have been applied.");
+      default -> new CommandException(ExitStatus.FAILURE, message);
+    };
+  }
+}

@@ -1,0 +1,58 @@
+package dev.factd.cli.common;
+
+import com.google.common.base.CaseFormat;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Formats output for a terminal. Stored text never reaches it as control characters. */
+public final class Text {
+  private Text() {}
+
+  /** Returns the name of an enum value without its type's prefix: VALID for FACT_STATUS_VALID. */
+  public static String formatEnum(EnumValueDescriptor value) {
+    String prefix =
+        CaseFormat.UPPER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, value.getType().getName());
+    return value.getName().replace(prefix + "_", "");
+  }
+
+  public static String formatBytes(ByteString bytes) {
+    return bytes.isValidUtf8()
+        ? escapeControls(bytes.toStringUtf8())
+        : "base64:" + Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  /** Returns the text itself, or a JSON string if the text has a control character. */
+  public static String escapeControls(String text) {
+    return text.chars().anyMatch(Character::isISOControl) ? Json.format(text) : text;
+  }
+
+  public static String formatCount(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+
+  public static String formatSeconds(long millis) {
+    return String.format(Locale.ROOT, "%.1f s", millis / 1000.0);
+  }
+
+  /** Returns left-aligned columns. The first row is the header, and has every column. */
+  public static String formatTable(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      Arrays.setAll(widths, i -> Math.max(widths[i], i < row.size() ? row.get(i).length() : 0));
+    }
+    return rows.stream().map(row -> formatRow(row, widths)).collect(Collectors.joining("\n"));
+  }
+
+  private static String formatRow(List<String> row, int[] widths) {
+    StringBuilder line = new StringBuilder();
+    for (int i = 0; i < row.size(); i++) {
+      line.append(escapeControls(row.get(i))).repeat(' ', widths[i] - row.get(i).length() + 2);
+    }
+    return line.toString().stripTrailing();
+  }
+}

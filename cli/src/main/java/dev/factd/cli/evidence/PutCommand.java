@@ -1,0 +1,66 @@
+package dev.factd.cli.evidence;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.WriteCommand;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Put;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "put", description = "Write evidence records, atomically.")
+public final class PutCommand extends WriteCommand {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "KEY VALUE [KEY VALUE]...",
+      hideParamSyntax = true,
+      description = "Pairs of a key and its value.")
+  private List<String> arguments = new ArrayList<>();
+
+  @Option(
+      names = "--value-file",
+      paramLabel = "FILE",
+      description = "Read the value of a single key from a file; - is standard input.")
+  private @Nullable Path valueFile;
+
+  @Override
+  protected List<Change> createChanges() throws IOException {
+    if (valueFile != null) {
+      if (arguments.size() != 1) {
+        throw CommandException.invalidInput("--value-file expects one key and no value");
+      }
+      return List.of(createPut(arguments.getFirst(), readValue(valueFile)));
+    }
+    if (arguments.size() % 2 != 0) {
+      throw CommandException.invalidInput("The key '" + arguments.getLast() + "' has no value");
+    }
+    return Lists.partition(arguments, 2).stream()
+        .map(pair -> createPut(pair.get(0), ByteString.copyFromUtf8(pair.get(1))))
+        .toList();
+  }
+
+  private static Change createPut(String key, ByteString value) {
+    return Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(value)).build();
+  }
+
+  private static ByteString readValue(Path file) throws IOException {
+    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
+      if (value.length > Limits.MAX_VALUE_BYTES) {
+        throw CommandException.invalidInput(
+            file + " exceeds the value limit of " + Limits.MAX_VALUE_BYTES + " bytes");
+      }
+      return ByteString.copyFrom(value);
+    }
+  }
+}

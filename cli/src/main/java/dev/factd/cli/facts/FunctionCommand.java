@@ -1,0 +1,36 @@
+package dev.factd.cli.facts;
+
+import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.WriteCommand;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.FunctionVersion;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "function",
+    description = "Manage function versions.",
+    subcommands = FunctionCommand.SetVersionCommand.class)
+public final class FunctionCommand {
+  @Command(
+      name = "set-version",
+      description = "Make the function's facts stale. Only workers with this version repair them.")
+  static final class SetVersionCommand extends WriteCommand {
+    @Parameters(index = "0", paramLabel = "FUNCTION", description = "The name of the function.")
+    private String function = "";
+
+    @Parameters(index = "1", paramLabel = "VERSION", description = "The new version, from 1.")
+    private int version;
+
+    @Override
+    protected List<Change> createChanges() {
+      if (version < 1) {
+        throw CommandException.invalidInput("VERSION must be at least 1, but is " + version);
+      }
+      FunctionVersion functionVersion =
+          FunctionVersion.newBuilder().setFunction(function).setVersion(version).build();
+      return List.of(Change.newBuilder().setSetFunctionVersion(functionVersion).build());
+    }
+  }
+}

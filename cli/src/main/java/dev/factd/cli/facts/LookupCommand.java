@@ -1,0 +1,54 @@
+package dev.factd.cli.facts;
+
+import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.DurationConverter;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.LookupFormat;
+import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
+import dev.factd.protocol.LookupResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "lookup", description = "Read facts. The exit status is 0 only if all are VALID.")
+public final class LookupCommand extends ClientCommand {
+  @Parameters(arity = "1..*", paramLabel = "KEY", description = "Fact keys.")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Raise the priority of the repair, and wait this long for it.")
+  private Duration wait = Duration.ZERO;
+
+  @Option(names = "--stale-value", description = "Show the last value of a STALE or FAILED fact.")
+  private boolean includeStaleValue;
+
+  @Override
+  protected int execute(FactdClient client) {
+    List<LookupResult> results =
+        client.lookupAll(keys, new LookupOptions((int) wait.toMillis(), includeStaleValue));
+    int exitStatus = ExitStatus.OK;
+    for (int i = 0; i < keys.size(); i++) {
+      String key = keys.get(i);
+      LookupResult result = results.get(i);
+      printResult(
+          LookupFormat.formatText(key, result), () -> LookupFormat.toJsonObject(key, result));
+      exitStatus = Math.max(exitStatus, getExitStatus(result));
+    }
+    return exitStatus;
+  }
+
+  private static int getExitStatus(LookupResult result) {
+    return switch (result.getStatus()) {
+      case FACT_STATUS_VALID -> ExitStatus.OK;
+      case FACT_STATUS_NOT_FOUND -> ExitStatus.NOT_FOUND;
+      default -> ExitStatus.NOT_VALID;
+    };
+  }
+}

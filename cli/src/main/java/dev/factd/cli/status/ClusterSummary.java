@@ -1,0 +1,154 @@
+package dev.factd.cli.status;
+
+import dev.factd.client.NodeReport;
+import dev.factd.protocol.FunctionStatus;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.SubscriptionStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Merges the reports of all nodes. Each shard counts once, as its newest leader reports it. */
+public final class ClusterSummary {
+  private final List<NodeReport> reports;
+  private final List<NodeStatus> statuses;
+  private final Map<Integer, ShardStatus> leadersByShard = new TreeMap<>();
+
+  public ClusterSummary(List<NodeReport> reports) {
+    this.reports = reports;
+    statuses = reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
+    BinaryOperator<ShardStatus> newerLeader =
+        BinaryOperator.maxBy(Comparator.comparingLong(shard -> shard.getReplica().getTerm()));
+    statuses.stream()
+        .flatMap(status -> status.getShardsList().stream())
+        .filter(ShardStatus::hasLeader)
+        .forEach(shard -> leadersByShard.merge(shard.getShard(), shard, newerLeader));
+  }
+
+  List<NodeReport> getReports() {
+    return reports;
+  }
+
+  /** The status of each shard on its leader. */
+  Collection<ShardStatus> getLeadingReplicas() {
+    return leadersByShard.values();
+  }
+
+  Optional<NodeStatus> findRootLeader() {
+    return statuses.stream()
+        .filter(status -> status.getRoot().getIsLeader())
+        .max(Comparator.comparingLong(status -> status.getRoot().getTerm()));
+  }
+
+  int getShardCount() {
+    return (int) getNodeMaximum(status -> status.getTopology().getShardsCount());
+  }
+
+  public List<Integer> getLeaderlessShards() {
+    return IntStream.range(0, getShardCount())
+        .filter(shard -> !leadersByShard.containsKey(shard))
+        .boxed()
+        .toList();
+  }
+
+  long getRevision() {
+    return getNodeMaximum(status -> status.getTopology().getRevision());
+  }
+
+  long getEvidenceCount() {
+    return findRootLeader()
+        .map(NodeStatus::getEvidenceCount)
+        .orElseGet(() -> getNodeMaximum(NodeStatus::getEvidenceCount));
+  }
+
+  long getHeldWriteCount() {
+    return findRootLeader().map(NodeStatus::getHeldWriteCount).orElse(0L);
+  }
+
+  long sumOverShards(ToLongFunction<ShardStatus> counter) {
+    return getLeadingReplicas().stream().mapToLong(counter).sum();
+  }
+
+  long sumOverLeaders(ToLongFunction<LeaderStatus> counter) {
+    return sumOverShards(shard -> counter.applyAsLong(shard.getLeader()));
+  }
+
+  /** False if some shard has no leader or is still searching for stale facts. */
+  boolean isStaleCountExact() {
+    return getLeaderlessShards().isEmpty()
+        && getLeadingReplicas().stream().noneMatch(shard -> shard.getLeader().getIsScanning());
+  }
+
+  /** True if no fact is stale, with every change through {@code revision} taken into account. */
+  boolean isEveryFactValid(long revision) {
+    return isStaleCountExact()
+        && getLeadingReplicas().stream()
+            .map(ShardStatus::getLeader)
+            .allMatch(
+                leader -> leader.getStaleCount() == 0 && leader.getScannedRevision() >= revision);
+  }
+
+  /** A leader's commit counter starts at 0 with each term. */
+  long countCommitsSince(ClusterSummary previous) {
+    return sumOverShards(
+        shard -> {
+          ShardStatus before = previous.leadersByShard.get(shard.getShard());
+          long commitCount = shard.getLeader().getCommitCount();
+          return before != null && before.getReplica().getTerm() == shard.getReplica().getTerm()
+              ? commitCount - before.getLeader().getCommitCount()
+              : commitCount;
+        });
+  }
+
+  List<FunctionStatus> getFunctions() {
+    Map<String, FunctionStatus> functions = new TreeMap<>();
+    for (ShardStatus shard : getLeadingReplicas()) {
+      for (FunctionStatus function : shard.getLeader().getFunctionsList()) {
+        functions.merge(function.getFunction(), function, ClusterSummary::mergeFunctions);
+      }
+    }
+    return List.copyOf(functions.values());
+  }
+
+  public List<SubscriptionStatus> getSubscriptions() {
+    Map<String, SubscriptionStatus> subscriptions = new TreeMap<>();
+    for (ShardStatus shard : getLeadingReplicas()) {
+      for (SubscriptionStatus next : shard.getLeader().getSubscriptionsList()) {
+        subscriptions.merge(next.getName(), next, ClusterSummary::mergeSubscriptions);
+      }
+    }
+    return List.copyOf(subscriptions.values());
+  }
+
+  private long getNodeMaximum(ToLongFunction<NodeStatus> counter) {
+    return statuses.stream().mapToLong(counter).max().orElse(0);
+  }
+
+  /** A worker connects to every shard, so worker counts are not summed. */
+  private static FunctionStatus mergeFunctions(FunctionStatus first, FunctionStatus second) {
+    return first.toBuilder()
+        .setVersion(Math.max(first.getVersion(), second.getVersion()))
+        .setStaleCount(first.getStaleCount() + second.getStaleCount())
+        .setFailedCount(first.getFailedCount() + second.getFailedCount())
+        .setOldestStaleMs(Math.max(first.getOldestStaleMs(), second.getOldestStaleMs()))
+        .setWorkerCount(Math.max(first.getWorkerCount(), second.getWorkerCount()))
+        .build();
+  }
+
+  private static SubscriptionStatus mergeSubscriptions(
+      SubscriptionStatus first, SubscriptionStatus second) {
+    return first.toBuilder()
+        .setLagCount(first.getLagCount() + second.getLagCount())
+        .setConsumerCount(Math.max(first.getConsumerCount(), second.getConsumerCount()))
+        .build();
+  }
+}

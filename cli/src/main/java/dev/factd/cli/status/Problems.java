@@ -1,0 +1,102 @@
+package dev.factd.cli.status;
+
+import dev.factd.cli.common.Text;
+import dev.factd.client.NodeReport;
+import dev.factd.protocol.FunctionStatus;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ReplicaStatus;
+import dev.factd.protocol.ShardStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Names whatever blocks progress. */
+final class Problems {
+  private Problems() {}
+
+  static List<String> findProblems(ClusterSummary summary) {
+    List<String> problems = new ArrayList<>();
+    summary.getReports().forEach(report -> addNodeProblems(problems, report));
+    if (summary.findRootLeader().isEmpty()) {
+      problems.add("The root group has no leader, so writes wait. It needs a majority of voters.");
+    }
+    if (!summary.getLeaderlessShards().isEmpty()) {
+      problems.add(
+          "Shards " + summary.getLeaderlessShards() + " have no leader, so their repairs wait.");
+    }
+    addFunctionProblems(problems, summary);
+    long undefinedInputCount = summary.sumOverLeaders(LeaderStatus::getUndefinedInputCount);
+    if (undefinedInputCount > 0) {
+      problems.add(
+          "Facts that wait for an undefined input fact: %s. 'factd explain KEY' names the input."
+              .formatted(Text.formatCount(undefinedInputCount)));
+    }
+    summary.getLeadingReplicas().stream()
+        .map(shard -> shard.getLeader().getBlockingSubscription())
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .forEach(
+            name ->
+                problems.add(
+                    "Subscription "
+                        + name
+                        + " has filled the outbox, so repairs stop. Consume it or delete it."));
+    return problems;
+  }
+
+  private static void addNodeProblems(List<String> problems, NodeReport report) {
+    String node = "Node " + report.node().getId();
+    NodeStatus status = report.status();
+    if (status == null) {
+      problems.add(node + " does not answer: " + report.error());
+      return;
+    }
+    Map<String, List<String>> groupsByDetail = new TreeMap<>();
+    addRecovery(groupsByDetail, "the root group", status.getRoot());
+    for (ShardStatus shard : status.getShardsList()) {
+      addRecovery(groupsByDetail, "shard " + shard.getShard(), shard.getReplica());
+    }
+    groupsByDetail.forEach(
+        (detail, groups) ->
+            problems.add(node + " is recovering in " + String.join(", ", groups) + ": " + detail));
+    if (groupsByDetail.isEmpty() && !status.getIsReady()) {
+      problems.add(
+          node + " is not ready: it is catching up, or reaches no majority of root voters.");
+    }
+  }
+
+  private static void addRecovery(
+      Map<String, List<String>> groupsByDetail, String group, ReplicaStatus replica) {
+    if (replica.getIsRecovering()) {
+      groupsByDetail
+          .computeIfAbsent(replica.getRecoveryDetail(), _ -> new ArrayList<>())
+          .add(group);
+    }
+  }
+
+  /** Checks each shard, because a worker may reach only some of the leaders. */
+  private static void addFunctionProblems(List<String> problems, ClusterSummary summary) {
+    for (FunctionStatus function : summary.getFunctions()) {
+      String name = function.getFunction();
+      long unservedCount =
+          summary.sumOverLeaders(
+              leader ->
+                  leader.getFunctionsList().stream()
+                      .filter(f -> f.getFunction().equals(name) && f.getWorkerCount() == 0)
+                      .mapToLong(FunctionStatus::getStaleCount)
+                      .sum());
+      if (unservedCount > 0) {
+        problems.add(
+            "No worker has version %s of function %s. Stale facts that wait for one: %s."
+                .formatted(function.getVersion(), name, Text.formatCount(unservedCount)));
+      }
+      if (function.getFailedCount() > 0) {
+        problems.add(
+            "FAILED facts of function %s: %s. 'factd explain KEY' shows the failure."
+                .formatted(name, Text.formatCount(function.getFailedCount())));
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.factd.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.Text;
+import dev.factd.client.FactdClient;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write evidence or definitions in the format of import.")
+public final class ExportCommand extends ClientCommand {
+  enum Kind {
+    EVIDENCE,
+    DEFINITIONS
+  }
+
+  private interface RecordWriter<T> {
+    void writeRecord(T record) throws IOException;
+  }
+
+  @Parameters(paramLabel = "evidence|definitions", description = "What to export.")
+  private Kind kind = Kind.EVIDENCE;
+
+  @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only keys with this prefix.")
+  private String prefix = "";
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.")
+  private @Nullable Path outputFile;
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|jsonl",
+      description = "Default: from the extension of --output, or jsonl.")
+  private @Nullable FileFormat requestedFormat;
+
+  @Override
+  protected int execute(FactdClient client) throws IOException {
+    if (outputFile == null) {
+      Writer output =
+          new BufferedWriter(
+              new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
+      exportRecords(client, output);
+      output.flush();
+      return ExitStatus.OK;
+    }
+    long recordCount = exportToFile(client, outputFile);
+    printResult(
+        "exported " + Text.formatCount(recordCount) + " records",
+        () -> Map.of("record_count", recordCount));
+    return ExitStatus.OK;
+  }
+
+  /** A failed export leaves an existing regular file unchanged. */
+  private long exportToFile(FactdClient client, Path file) throws IOException {
+    Path target = Files.isRegularFile(file) ? file.toRealPath() : file;
+    if (Files.exists(target) && !Files.isRegularFile(target)) {
+      return writeFile(client, target);
+    }
+    Path partialFile = target.resolveSibling(target.getFileName() + ".partial");
+    try {
+      long recordCount = writeFile(client, partialFile);
+      Files.move(partialFile, target, ATOMIC_MOVE);
+      return recordCount;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private long writeFile(FactdClient client, Path file) throws IOException {
+    try (Writer output = Files.newBufferedWriter(file)) {
+      return exportRecords(client, output);
+    }
+  }
+
+  private long exportRecords(FactdClient client, Writer output) throws IOException {
+    FileFormat format =
+        Optional.ofNullable(requestedFormat)
+            .or(() -> Optional.ofNullable(outputFile).flatMap(FileFormat::findByExtension))
+            .orElse(FileFormat.JSONL);
+    if (kind == Kind.EVIDENCE) {
+      RowWriter rows = new RowWriter(output, format, Columns.EVIDENCE);
+      return copyRecords(client.scanEvidence(prefix), rows::writeEvidence);
+    }
+    RowWriter rows = new RowWriter(output, format, Columns.DEFINITION);
+    return copyRecords(
+        client.scanFacts(prefix), fact -> rows.writeDefinition(fact.getDefinition()));
+  }
+
+  private <T> long copyRecords(Iterator<T> records, RecordWriter<T> writer) throws IOException {
+    Progress progress = new Progress(this::printDiagnostic);
+    long recordCount = 0;
+    while (records.hasNext()) {
+      writer.writeRecord(records.next());
+      long count = ++recordCount;
+      progress.report(() -> "exported " + Text.formatCount(count) + " records");
+    }
+    return recordCount;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.factd.cli.transfer;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how to read an input file. A picocli mixin. */
+final class InputOptions {
+  @Option(
+      names = "--format",
+      paramLabel = "csv|jsonl",
+      description = "Default: from the file name's extension.")
+  @Nullable FileFormat format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "CHARSET",
+      description = "The character set of a file without a byte order mark. Default: UTF-8.")
+  Charset charset = StandardCharsets.UTF_8;
+
+  @Option(names = "--key-column", paramLabel = "NAME", description = "Default: key.")
+  String keyColumn = Columns.KEY;
+
+  @Option(names = "--value-column", paramLabel = "NAME", description = "Default: value.")
+  String valueColumn = Columns.VALUE;
+
+  @Option(names = "--key-prefix", paramLabel = "PREFIX", description = "Prepend this to each key.")
+  String keyPrefix = "";
+
+  @Option(names = "--ignore-other-columns", description = "Skip unknown columns and fields.")
+  boolean ignoreOtherColumns;
+}

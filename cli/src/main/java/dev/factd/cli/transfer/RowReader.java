@@ -1,0 +1,9 @@
+package dev.factd.cli.transfer;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+interface RowReader {
+  /** Returns the next row that is not empty, or null at the end of the input. */
+  @Nullable Row readRow() throws IOException, BadRowException;
+}

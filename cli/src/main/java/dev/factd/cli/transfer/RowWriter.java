@@ -1,0 +1,84 @@
+package dev.factd.cli.transfer;
+
+import com.google.protobuf.ByteString;
+import dev.factd.cli.common.Definitions;
+import dev.factd.cli.common.Json;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.KeyKind;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+
+/** Writes records so that an import restores their exact bytes. */
+final class RowWriter {
+  private static final CSVFormat CSV_FORMAT =
+      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+  private static final Pattern FORMULA_START = Pattern.compile("\\s*[-=+@]");
+  private static final Pattern SIGNED_NUMBER = Pattern.compile("[-+]\\d+([.,]\\d+)?");
+
+  private final Writer output;
+  private final FileFormat format;
+  private final List<String> columns;
+
+  /** Writes the header, if the format has one. */
+  RowWriter(Writer output, FileFormat format, List<String> columns) throws IOException {
+    this.output = output;
+    this.format = format;
+    this.columns = columns;
+    if (format == FileFormat.CSV) {
+      CSVFormat.RFC4180.printRecord(output, columns.toArray());
+    }
+  }
+
+  void writeEvidence(EvidenceRecord record) throws IOException {
+    Map<String, Object> row = new LinkedHashMap<>();
+    putBytes(row, Columns.KEY, record.getKeyBytes());
+    putBytes(row, Columns.VALUE, record.getValue());
+    writeRow(row);
+  }
+
+  void writeDefinition(Definition definition) throws IOException {
+    Map<String, Object> row = new LinkedHashMap<>();
+    putBytes(row, Columns.KEY, definition.getKeyBytes());
+    putBytes(row, Columns.FUNCTION, definition.getFunctionBytes());
+    putBytes(row, Columns.PARAMETERS, definition.getParameters());
+    putHints(
+        row, Columns.EVIDENCE_HINTS, Definitions.getHints(definition, KeyKind.KEY_KIND_EVIDENCE));
+    putHints(row, Columns.FACT_HINTS, Definitions.getHints(definition, KeyKind.KEY_KIND_FACT));
+    writeRow(row);
+  }
+
+  private void putBytes(Map<String, Object> row, String column, ByteString bytes) {
+    if (format == FileFormat.CSV && isFormula(bytes.toStringUtf8())) {
+      row.put(
+          column + Columns.BASE64_SUFFIX, Base64.getEncoder().encodeToString(bytes.toByteArray()));
+    } else {
+      Json.putBytes(row, column, bytes);
+    }
+  }
+
+  private void putHints(Map<String, Object> row, String column, List<String> keys) {
+    if (!keys.isEmpty()) {
+      row.put(column, format == FileFormat.CSV ? Json.format(keys) : keys);
+    }
+  }
+
+  private void writeRow(Map<String, Object> row) throws IOException {
+    switch (format) {
+      case CSV -> CSV_FORMAT.printRecord(output, columns.stream().map(row::get).toArray());
+      case JSONL -> output.append(Json.format(row)).append('\n');
+    }
+  }
+
+  /** True if a spreadsheet would evaluate a cell with this text. */
+  private static boolean isFormula(String text) {
+    return FORMULA_START.matcher(text).lookingAt() && !SIGNED_NUMBER.matcher(text).matches();
+  }
+}

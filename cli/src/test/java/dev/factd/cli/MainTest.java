@@ -1,0 +1,60 @@
+package dev.factd.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.cli.common.ExitStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter error = new StringWriter();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lokup a                                 | Did you mean: factd lookup
+          cluster                                 | Missing required subcommand
+          lookup a --wait 5                       | not a duration with a unit
+          get a --endpoints 127.0.0.1             | must be host:port
+          get a --token-file absent.token         | absent.token: no such file
+          get \uFFFD                              | not valid text
+          import --dry-run absent.csv             | absent.csv: no such file
+          import --dry-run prices.xlsx            | --format csv
+          """)
+  void invalidInputNamesItsCause(String command, String expectedMessage) {
+    assertThat(runCommand(command)).isEqualTo(ExitStatus.INVALID_INPUT);
+    assertThat(error.toString()).contains(expectedMessage);
+  }
+
+  @Test
+  void nestedCommandHasHelp() {
+    assertThat(runCommand("subscription create --help")).isEqualTo(ExitStatus.OK);
+    assertThat(output.toString()).contains("--prefix", "--json", "--endpoints");
+  }
+
+  @Test
+  void unreachableClusterGivesAJsonError() throws IOException {
+    // A bound socket that does not listen refuses connections, and keeps the port from others.
+    try (Socket socket = new Socket()) {
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      String endpoint = "127.0.0.1:" + socket.getLocalPort();
+      assertThat(runCommand("put a 1 --json --timeout 300ms --endpoints " + endpoint))
+          .isEqualTo(ExitStatus.UNAVAILABLE);
+    }
+    assertThat(error.toString()).startsWith("{\"error\":").contains("\"exit_status\":3");
+  }
+
+  private int runCommand(String command) {
+    return Main.runCommand(new PrintWriter(output), new PrintWriter(error), command.split(" "));
+  }
+}
