@@ -1,0 +1,10 @@
+package dev.factd.consensus.rejoin;
+
+/**
+ * The Raft state of a replica at one instant.
+ *
+ * @param isLeaderOrCandidate whether it may be counting votes or acknowledgements in {@code term}
+ * @param lastEntry its last entry, including entries that are not yet on disk
+ */
+public record ReplicaState(
+    long term, boolean isLeaderOrCandidate, LogPosition lastEntry, Membership membership) {}

@@ -1,0 +1,121 @@
+package dev.factd.raft;
+
+import com.alipay.sofa.jraft.core.State;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Decides when a follower asks for pre-votes. SOFAJRaft's own timer notices a silent leader only
+ * after one to two timeouts. An early pre-vote is harmless: it fails while a majority hears the
+ * leader, or has a more recent log. Timeouts count ticks, so a pause of this process does not
+ * expire them. Runs on the group thread.
+ */
+final class ElectionTrigger {
+  static final int TICK_MILLIS = 50;
+  static final int TIMEOUT_MILLIS = 1_000;
+  private static final int TIMEOUT_TICKS = TIMEOUT_MILLIS / TICK_MILLIS;
+
+  /** After a start, the others leave the preferred leader this long to win. */
+  private static final int START_DELAY_TICKS = 10;
+
+  /** The time that another node gets to turn a pre-vote into a request for a vote. */
+  private static final int PRE_VOTE_DELAY_TICKS = 4;
+
+  /** The delay between voters when the leader's process has ended. */
+  private static final int STAGGER_MILLIS = 10;
+
+  private static final int NO_LEADER = -1;
+
+  private final int nodeId;
+  private final GroupDefinition definition;
+  private final RaftNode node;
+  private final RejoinDriver rejoin;
+  private final GroupThread thread;
+
+  private int leaderId = NO_LEADER;
+  private int remainingTicks;
+
+  /** Counts the messages from leaders and candidates. A change cancels a scheduled campaign. */
+  private long contactCount;
+
+  ElectionTrigger(
+      int nodeId,
+      GroupDefinition definition,
+      RaftNode node,
+      RejoinDriver rejoin,
+      GroupThread thread) {
+    this.nodeId = nodeId;
+    this.definition = definition;
+    this.node = node;
+    this.rejoin = rejoin;
+    this.thread = thread;
+    remainingTicks = nodeId == definition.preferredLeader() ? 0 : START_DELAY_TICKS;
+  }
+
+  void onTick() {
+    if (node.getNodeState() != State.STATE_FOLLOWER) {
+      leaderId = NO_LEADER;
+      remainingTicks = TIMEOUT_TICKS;
+    } else if (rejoin.mayCampaign() && --remainingTicks <= 0) {
+      remainingTicks = ThreadLocalRandom.current().nextInt(1, 4);
+      node.expireLeader();
+      scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
+    }
+  }
+
+  void onLeaderContact(int senderId) {
+    leaderId = senderId;
+    postponeCampaign(TIMEOUT_TICKS);
+  }
+
+  void onVoteGranted(boolean isPreVote) {
+    postponeCampaign(isPreVote ? PRE_VOTE_DELAY_TICKS : TIMEOUT_TICKS);
+  }
+
+  /** Handles a request from a rival in this candidate's term, which may split the votes. */
+  void onRivalCandidate() {
+    contactCount++;
+    thread.schedule(
+        cancelOnContact(() -> scheduleCampaign(node::restartElection, TICK_MILLIS)), TICK_MILLIS);
+  }
+
+  void onProcessEnded(int endedNodeId) {
+    if (endedNodeId == leaderId) {
+      node.expireLeader();
+      remainingTicks = 1 + ThreadLocalRandom.current().nextInt(1, 3);
+      scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
+    }
+  }
+
+  private void postponeCampaign(int tickCount) {
+    contactCount++;
+    remainingTicks = Math.max(remainingTicks, tickCount);
+  }
+
+  /** Runs {@code campaign} after a delay that differs for each voter. */
+  private void scheduleCampaign(Runnable campaign, int staggerMillis) {
+    List<Integer> voters = new ArrayList<>(node.readState().membership().listAllVoters());
+    // Each group has its own order, so that the groups of a failed node spread over the others.
+    voters.remove(Integer.valueOf(leaderId));
+    Collections.rotate(voters, definition.groupId());
+    if (voters.remove(Integer.valueOf(definition.preferredLeader()))) {
+      voters.addFirst(definition.preferredLeader());
+    }
+    int rank = voters.indexOf(nodeId);
+    if (rank >= 0 && rejoin.mayCampaign()) {
+      // The first voter also waits, until the others have noticed the failure.
+      thread.schedule(cancelOnContact(campaign), staggerMillis / 2 + (long) rank * staggerMillis);
+    }
+  }
+
+  private Runnable cancelOnContact(Runnable task) {
+    long expectedCount = contactCount;
+    return () -> {
+      if (contactCount == expectedCount) {
+        task.run();
+      }
+    };
+  }
+}

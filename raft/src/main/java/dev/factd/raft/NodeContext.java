@@ -1,0 +1,21 @@
+package dev.factd.raft;
+
+import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import dev.factd.transport.PeerTransport;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * What the replicas of one node share.
+ *
+ * @param backgroundThreads an unbounded pool for work that blocks
+ */
+record NodeContext(
+    int nodeId,
+    Path dataDirectory,
+    PeerTransport transport,
+    RaftSettings settings,
+    SnapshotThrottle snapshotThrottle,
+    Executor backgroundThreads,
+    Consumer<Throwable> fatalErrorHandler) {}

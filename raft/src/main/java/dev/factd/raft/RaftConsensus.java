@@ -1,0 +1,138 @@
+package dev.factd.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.raft.rpc.Frame;
+import dev.factd.raft.rpc.GroupChannel;
+import dev.factd.raft.rpc.Peers;
+import dev.factd.transport.PeerListener;
+import dev.factd.transport.PeerTransport;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas of one node, on SOFAJRaft. Any thread may call any method. */
+public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
+  private static final int THROTTLE_PERIODS_PER_SECOND = 20;
+
+  static {
+    // SOFAJRaft sizes its process-wide pools from these when its classes load. The pools have no
+    // queue, and a rejected task is a lost wake-up, so they must be able to grow.
+    System.setProperty("jraft.available_processors", "1");
+    System.setProperty("jraft.append.entries.threads.send", "1");
+    System.setProperty("jraft.closure.threadpool.size.max", "4096");
+    System.setProperty("jraft.internal.closure.threadpool.size.max", "4096");
+    System.setProperty("jraft.rpc.closure.threadpool.size.max", "4096");
+    // Otherwise each thread keeps up to 256 request buffers of up to 4 MiB.
+    System.setProperty("jraft.max_collector_size_per_thread", "0");
+    // SOFAJRaft's generated classes are old. They parse only what cluster members send.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  private final ExecutorService backgroundThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-io-", 0).factory());
+  private final NodeContext context;
+  private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
+  private boolean isClosed;
+
+  /**
+   * Starts to handle the Raft channel of {@code transport}.
+   *
+   * @param fatalErrorHandler gets a disk error or a broken invariant, on any thread; the replica
+   *     has then stopped, and the process should exit
+   */
+  public RaftConsensus(
+      int nodeId,
+      Path dataDirectory,
+      PeerTransport transport,
+      RaftSettings settings,
+      Consumer<Throwable> fatalErrorHandler) {
+    if (!settings.survivors().isEmpty() && !settings.survivors().contains(nodeId)) {
+      throw new IllegalArgumentException(
+          "survivors " + settings.survivors() + " must include this node, " + nodeId);
+    }
+    context =
+        new NodeContext(
+            nodeId,
+            dataDirectory,
+            transport,
+            settings,
+            new ThroughputSnapshotThrottle(
+                settings.snapshotBytesPerSecond(), THROTTLE_PERIODS_PER_SECOND),
+            backgroundThreads,
+            fatalErrorHandler);
+    NodeManager.getInstance().addAddress(Peers.toPeerId(nodeId).getEndpoint());
+    transport.setHandler(GroupChannel.TRANSPORT_CHANNEL, this::dispatchMessage);
+    transport.addPeerListener(
+        new PeerListener() {
+          @Override
+          public void onPeerDisconnected(int peerId) {
+            groups.values().forEach(group -> group.onPeerDisconnected(peerId));
+          }
+
+          @Override
+          public void onPeerRefused(int peerId) {
+            groups.values().forEach(group -> group.onPeerRefused(peerId));
+          }
+        });
+  }
+
+  @Override
+  public synchronized ConsensusGroup openGroup(
+      int groupId,
+      Members knownMembers,
+      int preferredLeader,
+      StateMachine stateMachine,
+      Executor executor) {
+    RaftGroup previous = groups.get(groupId);
+    if (isClosed || (previous != null && !previous.isStopped())) {
+      throw new IllegalStateException(
+          "cannot open group " + groupId + (isClosed ? " after close" : " twice"));
+    }
+    RaftGroup group =
+        new RaftGroup(
+            context,
+            new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
+    groups.put(groupId, group);
+    group.start(previous == null ? CompletableFuture.completedFuture(null) : previous.stop(false));
+    return group;
+  }
+
+  /** Stops all replicas and waits for that. A leader first asks a follower to campaign. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    groups.values().stream()
+        .map(group -> group.stop(false))
+        .toList()
+        .forEach(CompletableFuture::join);
+    backgroundThreads.shutdown();
+  }
+
+  private void dispatchMessage(int senderId, byte[] payload) {
+    try {
+      Frame frame = Frame.decode(payload);
+      RaftGroup group = groups.get(frame.groupId());
+      if (group != null) {
+        group.onFrame(senderId, frame);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      LOG.warn("Dropped a Raft message from node {}: {}", senderId, e.getMessage());
+    }
+  }
+}

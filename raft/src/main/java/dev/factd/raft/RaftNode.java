@@ -1,0 +1,200 @@
+package dev.factd.raft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.ReadOnlyService;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Utils;
+import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.rejoin.ReplicaState;
+import dev.factd.raft.rpc.Peers;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.lang3.reflect.MethodUtils;
+
+/**
+ * SOFAJRaft's node with the operations that its public API lacks. This is the only class that uses
+ * its private members, which are those of version 1.4.1; journal/consensus-library.md gives the
+ * reasons. Thread-safe.
+ */
+final class RaftNode extends NodeImpl {
+  private static final VarHandle TERM = findField(NodeImpl.class, "currTerm");
+  private static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf");
+  private static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager");
+  private static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox");
+  private static final VarHandle FSM_CALLER = findField(NodeImpl.class, "fsmCaller");
+  private static final VarHandle READ_SERVICE = findField(NodeImpl.class, "readOnlyService");
+  private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
+  private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
+
+  RaftNode(int groupId, int nodeId) {
+    super("group-" + groupId, Peers.toPeerId(nodeId));
+  }
+
+  /** Corrects the state after {@link #init}, before any message is handled. */
+  void completeInit() {
+    // ReadIndex is not used, and its service has two threads.
+    ((ReadOnlyService) READ_SERVICE.get(this)).shutdown();
+    // If a group has one voter, SOFAJRaft takes the whole log as committed even on a learner.
+    if (getNodeState() == State.STATE_FOLLOWER) {
+      COMMIT_INDEX.set(readBallotBox(), getFsmCaller().getLastAppliedIndex());
+    }
+  }
+
+  LogManager getLogManager() {
+    return (LogManager) LOG_MANAGER.get(this);
+  }
+
+  FSMCaller getFsmCaller() {
+    return (FSMCaller) FSM_CALLER.get(this);
+  }
+
+  ReplicaState readState() {
+    readLock.lock();
+    try {
+      LogId lastEntry = getLogManager().getLastLogId(false);
+      return new ReplicaState(
+          readTerm(),
+          getNodeState().compareTo(State.STATE_CANDIDATE) <= 0,
+          new LogPosition(lastEntry.getTerm(), lastEntry.getIndex()),
+          Peers.toMembership((ConfigurationEntry) CONFIGURATION.get(this)));
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  /**
+   * Appends all of {@code payloads} if this node leads in {@code term}, and otherwise none. Unlike
+   * {@link #apply}, it waits when a queue is full, so it never drops one entry and stores the next.
+   */
+  void appendAll(long term, List<byte[]> payloads) {
+    writeLock.lock();
+    try {
+      if (getNodeState() != State.STATE_LEADER || readTerm() != term) {
+        return;
+      }
+      ConfigurationEntry configuration = (ConfigurationEntry) CONFIGURATION.get(this);
+      List<LogEntry> entries = new ArrayList<>(payloads.size());
+      for (byte[] payload : payloads) {
+        if (!readBallotBox()
+            .appendPendingTask(
+                configuration.getConf(),
+                configuration.isStable() ? null : configuration.getOldConf(),
+                null)) {
+          throw new IllegalStateException(this + " leads in term " + term + " with no ballot box");
+        }
+        LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+        entry.getId().setTerm(term);
+        entry.setData(ByteBuffer.wrap(payload));
+        entries.add(entry);
+      }
+      getLogManager().appendEntries(entries, new LeaderWrite(entries));
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Commits through {@code entry}, which is known to be committed, if this follower has it. */
+  void commitThrough(LogPosition entry) {
+    readLock.lock();
+    try {
+      if (getNodeState() == State.STATE_FOLLOWER
+          && entry.index() > getCommitIndex()
+          && getLogManager().getTerm(entry.index()) == entry.term()) {
+        readBallotBox().setLastCommittedIndex(entry.index());
+      }
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  long getCommitIndex() {
+    return readBallotBox().getLastCommittedIndex();
+  }
+
+  /** Becomes a follower in {@code term} if that is higher than the current term. */
+  void adoptTerm(long term) {
+    writeLock.lock();
+    try {
+      if (term > readTerm()) {
+        invokePrivate("increaseTermTo", term, new Status(RaftError.EHIGHERTERMRESPONSE, "rejoin"));
+      }
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Ends {@code term} and asks for votes at once: its followers would refuse a pre-vote. */
+  void campaignAfterTerm(long term) {
+    adoptTerm(term + 1);
+    invokePrivate("tryElectSelf");
+  }
+
+  /** Makes a follower treat its leader as failed, so that it grants pre-votes. */
+  void expireLeader() {
+    if (getNodeState() == State.STATE_FOLLOWER) {
+      LEADER_TIME.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+    }
+  }
+
+  /** Makes a follower that is a voter ask for pre-votes. */
+  void startPreVote() {
+    expireLeader();
+    invokePrivate("handleElectionTimeout");
+  }
+
+  /** Makes a candidate give up its election and ask for pre-votes again. */
+  void restartElection() {
+    invokePrivate("handleVoteTimeout");
+  }
+
+  private long readTerm() {
+    return (long) TERM.get(this);
+  }
+
+  private BallotBox readBallotBox() {
+    return (BallotBox) BALLOT_BOX.get(this);
+  }
+
+  private void invokePrivate(String methodName, Object... arguments) {
+    try {
+      MethodUtils.invokeMethod(this, true, methodName, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("NodeImpl." + methodName + " failed", e);
+    }
+  }
+
+  private static VarHandle findField(Class<?> owner, String name) {
+    try {
+      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+          .unreflectVarHandle(owner.getDeclaredField(name));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(owner.getName() + " has no field " + name, e);
+    }
+  }
+
+  /** Counts the leader's own copy of entries once it is on disk. */
+  private final class LeaderWrite extends LogManager.StableClosure {
+    LeaderWrite(List<LogEntry> entries) {
+      super(entries);
+    }
+
+    @Override
+    public void run(Status status) {
+      if (status.isOk()) {
+        readBallotBox().commitAt(firstLogIndex, firstLogIndex + nEntries - 1, getServerId());
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.factd.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.PositionQuery;
+import dev.factd.consensus.rejoin.PositionReply;
+import dev.factd.consensus.rejoin.Rejoin;
+import dev.factd.consensus.rejoin.ReplicaState;
+import dev.factd.raft.proto.ReplicaProtos.Query;
+import dev.factd.raft.proto.ReplicaProtos.Reply;
+import dev.factd.raft.rpc.GroupChannel;
+import dev.factd.raft.rpc.Peers;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects {@link Rejoin} to SOFAJRaft and the network. Runs on the group thread. */
+final class RejoinDriver implements Rejoin.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(RejoinDriver.class);
+
+  private final NodeContext context;
+  private final GroupDefinition definition;
+  private final RaftNode node;
+  private final GroupChannel channel;
+  private final Delivery delivery;
+
+  private @Nullable Rejoin rejoin;
+  private @Nullable LogPosition catchUpTarget;
+  private volatile boolean mayCampaign;
+  private volatile String description = "loading the snapshot";
+
+  RejoinDriver(
+      NodeContext context,
+      GroupDefinition definition,
+      RaftNode node,
+      GroupChannel channel,
+      Delivery delivery) {
+    this.context = context;
+    this.definition = definition;
+    this.node = node;
+    this.channel = channel;
+    this.delivery = delivery;
+  }
+
+  /** Starts to rejoin, after the node has loaded its disk. */
+  void start() {
+    rejoin =
+        new Rejoin(
+            context.nodeId(),
+            definition.knownMembers(),
+            context.settings().survivors(),
+            ThreadLocalRandom.current().nextLong(),
+            this);
+    if (context.settings().isDiskTrusted()) {
+      LOG.warn("Group {} trusts its disk by operator override", definition.groupId());
+      rejoin.trustDisk();
+    }
+  }
+
+  /** Any thread may call it. */
+  boolean mayCampaign() {
+    return mayCampaign;
+  }
+
+  /** Any thread may call it. */
+  String getDescription() {
+    return description;
+  }
+
+  void onTick() {
+    getRejoin().onTick();
+    publishState();
+  }
+
+  boolean admitLeader(int leaderId, long term, long commitIndex) {
+    boolean isAdmitted = getRejoin().admitLeader(leaderId, term, commitIndex);
+    publishState();
+    return isAdmitted;
+  }
+
+  boolean mayVote(int candidateId, long term, LogPosition candidateLastEntry) {
+    return getRejoin().mayVote(candidateId, term, candidateLastEntry);
+  }
+
+  void answerQuery(int senderId, Query query) {
+    PositionReply reply =
+        getRejoin()
+            .answerQuery(new PositionQuery(query.getId(), Set.copyOf(query.getNodesToFenceList())));
+    ReplicaState state = reply.state();
+    channel.sendMessage(
+        senderId,
+        Reply.newBuilder()
+            .setQueryId(reply.queryId())
+            .setTerm(state.term())
+            .setIsLeaderOrCandidate(state.isLeaderOrCandidate())
+            .setLastEntryTerm(state.lastEntry().term())
+            .setLastEntryIndex(state.lastEntry().index())
+            .addAllVoters(state.membership().members().voters())
+            .addAllLearners(state.membership().members().learners())
+            .addAllPreviousVoters(state.membership().previousVoters())
+            .setIsRestored(reply.isRestored())
+            .addAllFencedNodes(reply.fencedNodes())
+            .build());
+  }
+
+  void handleReply(int senderId, Reply reply) {
+    ReplicaState state =
+        new ReplicaState(
+            reply.getTerm(),
+            reply.getIsLeaderOrCandidate(),
+            new LogPosition(reply.getLastEntryTerm(), reply.getLastEntryIndex()),
+            new Membership(
+                new Members(reply.getVotersList(), reply.getLearnersList()),
+                reply.getPreviousVotersList()));
+    Set<Integer> fencedNodes = Set.copyOf(reply.getFencedNodesList());
+    getRejoin()
+        .onReply(
+            senderId,
+            new PositionReply(reply.getQueryId(), state, reply.getIsRestored(), fencedNodes));
+    publishState();
+  }
+
+  @Override
+  public ReplicaState readState() {
+    return node.readState();
+  }
+
+  @Override
+  public void adoptTerm(long term) {
+    node.adoptTerm(term);
+  }
+
+  @Override
+  public void forceMembers(Members members) {
+    LOG.warn("Group {} is forced to {} by operator override", definition.groupId(), members);
+    node.resetPeers(Peers.toConfiguration(members));
+  }
+
+  @Override
+  public void sendQuery(int nodeId, PositionQuery query) {
+    channel.sendMessage(
+        nodeId,
+        Query.newBuilder().setId(query.id()).addAllNodesToFence(query.nodesToFence()).build());
+  }
+
+  private void publishState() {
+    if (mayCampaign && delivery.isCaughtUp()) {
+      return;
+    }
+    mayCampaign = getRejoin().isRestored();
+    description = getRejoin().describeWait();
+    LogPosition target = getRejoin().getCatchUpTarget();
+    if (target != null && !target.equals(catchUpTarget)) {
+      catchUpTarget = target;
+      delivery.setCatchUpTarget(target);
+    }
+  }
+
+  private Rejoin getRejoin() {
+    return requireNonNull(rejoin);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.factd.raft;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.raft.rpc.Frame;
+import dev.factd.raft.rpc.GroupChannel;
+import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.rpc.TransportNodeOptions;
+import dev.factd.raft.storage.Disk;
+import dev.factd.raft.storage.FileSnapshotStorage;
+import dev.factd.raft.storage.GroupStorage;
+import java.io.IOException;
+
+/** Connects the parts of one replica. Runs on the group thread unless a method says otherwise. */
+final class Replica {
+  private final NodeContext context;
+  private final GroupDefinition definition;
+  private final GroupThread thread;
+  private final Disk disk;
+  private final GroupStorage storage;
+  private final GroupChannel channel;
+  private final RaftNode node;
+  private final Delivery delivery;
+  private final Leadership leadership;
+  private final Applier applier;
+  private final RejoinDriver rejoin;
+  private final ElectionTrigger elections;
+  private final RequestHandler requests;
+
+  /** Opens and verifies the files. */
+  Replica(NodeContext context, GroupDefinition definition, GroupThread thread) throws IOException {
+    this.context = context;
+    this.definition = definition;
+    this.thread = thread;
+    RaftSettings settings = context.settings();
+    disk = new Disk(settings.isDiskFull(), thread::fail);
+    storage =
+        GroupStorage.open(
+            disk,
+            context.dataDirectory(),
+            definition.groupId(),
+            settings.getSegmentBytes(),
+            isReplaceable(context, definition));
+    channel = new GroupChannel(definition.groupId(), context.transport(), thread);
+    node = new RaftNode(definition.groupId(), context.nodeId());
+    delivery = new Delivery(definition, thread);
+    leadership = new Leadership(context.nodeId(), node, channel, delivery, thread);
+    Snapshotter snapshotter =
+        new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
+    applier = new Applier(node, delivery, snapshotter, leadership, thread);
+    rejoin = new RejoinDriver(context, definition, node, channel, delivery);
+    elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, thread);
+    SnapshotTransfers transfers = new SnapshotTransfers(context, node, storage.snapshots(), thread);
+    requests = new RequestHandler(node, channel, rejoin, elections, transfers);
+  }
+
+  /** Returns whether another voter exists from which a damaged replica can be rebuilt. */
+  private static boolean isReplaceable(NodeContext context, GroupDefinition definition) {
+    RaftSettings settings = context.settings();
+    return !settings.isDiskTrusted()
+        && settings.survivors().isEmpty()
+        && definition.knownMembers().voters().stream().anyMatch(id -> id != context.nodeId());
+  }
+
+  /** Loads the snapshot and starts to rejoin. */
+  void start() throws IOException {
+    if (storage.snapshots().getCurrent() == null) {
+      delivery.reportMembers(definition.knownMembers());
+    }
+    if (!node.init(createOptions())) {
+      throw new IOException("group " + definition.groupId() + " failed to start; see the log");
+    }
+    node.completeInit();
+    rejoin.start();
+    thread.repeat(this::handleTick, ElectionTrigger.TICK_MILLIS);
+  }
+
+  void close() throws InterruptedException {
+    node.shutdown();
+    node.join();
+    storage.log().shutdown();
+  }
+
+  void handleFrame(int senderId, Frame frame) {
+    if (frame.isResponse()) {
+      channel.handleResponse(frame);
+    } else {
+      requests.handleRequest(senderId, frame);
+    }
+  }
+
+  void onPeerDisconnected(int nodeId) {
+    channel.failCallsTo(nodeId);
+  }
+
+  void onPeerRefused(int nodeId) {
+    elections.onProcessEnded(nodeId);
+  }
+
+  /** Any thread may call it. */
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Any thread may call it. */
+  long getVotingTerm() {
+    return delivery.isCaughtUp()
+        ? Math.max(storage.terms().getTerm(), requests.getAcceptedTerm())
+        : ConsensusGroup.RECOVERING;
+  }
+
+  /** Any thread may call it. */
+  String describeRecovery() {
+    return delivery.isCaughtUp() ? "" : rejoin.getDescription();
+  }
+
+  private void handleTick() {
+    channel.expireCalls();
+    requests.onTick();
+    rejoin.onTick();
+    elections.onTick();
+  }
+
+  private NodeOptions createOptions() {
+    NodeOptions options = new TransportNodeOptions(channel, rejoin::mayCampaign);
+    options.setFsm(applier);
+    options.setServiceFactory(new StorageFactory());
+    options.setInitialConf(Peers.toConfiguration(definition.knownMembers()));
+    options.setSnapshotUri("enabled");
+    options.setSnapshotIntervalSecs(0);
+    options.setElectionTimeoutMs(ElectionTrigger.TIMEOUT_MILLIS);
+    options.setLeaderLeaseTimeRatio(100);
+    options.setCatchupMargin(256);
+    options.setSharedElectionTimer(true);
+    options.setSharedVoteTimer(true);
+    options.setSharedStepDownTimer(true);
+    options.setSharedSnapshotTimer(true);
+    options.setSharedTimerPool(true);
+    // Storage always syncs, and Frame and EntryCodec carry a CRC32C in place of SOFAJRaft's CRC64.
+    RaftOptions raftOptions = options.getRaftOptions();
+    raftOptions.setMaxElectionDelayMs(500);
+    raftOptions.setMaxBodySize(1 << 20);
+    raftOptions.setMaxAppendBufferSize(4 << 20);
+    raftOptions.setMaxReplicatorInflightMsgs(8);
+    raftOptions.setDisruptorBufferSize(2048);
+    return options;
+  }
+
+  private final class StorageFactory implements JRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions options) {
+      // The earliest call at which the FSMCaller exists. It has applied nothing yet.
+      node.getFsmCaller().addLastAppliedLogIndexListener(applier::onAppliedThrough);
+      return storage.log();
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+      return storage.terms();
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+      return new FileSnapshotStorage(
+          context.nodeId(),
+          disk,
+          storage.snapshots(),
+          channel::fetchChunk,
+          context.snapshotThrottle());
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+      return LogEntryV2CodecFactory.getInstance();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.factd.raft.rpc;
+
+import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
+import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
+import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
+import dev.factd.raft.proto.ReplicaProtos.KeepAlive;
+import dev.factd.transport.Lane;
+import dev.factd.transport.PeerTransport;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The calls and messages of one replica. Any thread may send; callbacks run on the group thread,
+ * and never inside the sending method.
+ */
+public final class GroupChannel {
+  public static final int TRANSPORT_CHANNEL = 10;
+
+  /** The timeout of entries, snapshot chunks, and a snapshot installation between keep-alives. */
+  public static final int BULK_TIMEOUT_MILLIS = 3_000;
+
+  /** Each this many bytes of a request add a millisecond to its timeout. */
+  private static final int MIN_BYTES_PER_MILLISECOND = 5_000;
+
+  private record Call(
+      int nodeId, Class<?> requestType, long deadlineNanos, InvokeCallback callback) {}
+
+  private final int groupId;
+  private final PeerTransport transport;
+  private final Executor groupThread;
+  private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
+
+  /** Starts at random, so that a response to a call from before a restart matches no call. */
+  private final AtomicLong nextCallId =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2));
+
+  public GroupChannel(int groupId, PeerTransport transport, Executor groupThread) {
+    this.groupId = groupId;
+    this.transport = transport;
+    this.groupThread = groupThread;
+  }
+
+  public boolean isConnected(int nodeId) {
+    return transport.isConnected(nodeId);
+  }
+
+  public void sendMessage(int nodeId, Message message) {
+    sendFrame(nodeId, new Frame(groupId, 0, false, message));
+  }
+
+  public void sendResponse(int nodeId, long callId, Message response) {
+    sendFrame(nodeId, new Frame(groupId, callId, true, response));
+  }
+
+  void startCall(int nodeId, Message request, long timeoutMillis, InvokeCallback callback) {
+    long callId = nextCallId.getAndIncrement();
+    long deadlineNanos =
+        computeDeadline(timeoutMillis + request.getSerializedSize() / MIN_BYTES_PER_MILLISECOND);
+    calls.put(callId, new Call(nodeId, request.getClass(), deadlineNanos, callback));
+    if (transport.isConnected(nodeId)) {
+      sendFrame(nodeId, new Frame(groupId, callId, false, request));
+    } else {
+      groupThread.execute(() -> failCall(callId, createDisconnectedException(nodeId)));
+    }
+  }
+
+  /** Reads a part of a snapshot file on another node. */
+  public CompletableFuture<ByteBuffer> fetchChunk(
+      int nodeId, long index, long offset, int maxBytes) {
+    CompletableFuture<ByteBuffer> chunk = new CompletableFuture<>();
+    startCall(
+        nodeId,
+        ChunkRequest.newBuilder()
+            .setSnapshotIndex(index)
+            .setOffset(offset)
+            .setMaxBytes(maxBytes)
+            .build(),
+        BULK_TIMEOUT_MILLIS,
+        (result, error) -> {
+          if (result instanceof ChunkResponse response) {
+            chunk.complete(response.getData().asReadOnlyByteBuffer());
+          } else {
+            chunk.completeExceptionally(
+                error != null ? error : new RemotingException(String.valueOf(result)));
+          }
+        });
+    // The group thread may have stopped, and with it the timeouts of calls.
+    return chunk.orTimeout(BULK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs on the group thread. */
+  public void handleResponse(Frame frame) {
+    Call call = calls.remove(frame.callId());
+    if (call == null) {
+      return;
+    }
+    if (frame.message() instanceof KeepAlive) {
+      long deadlineNanos = computeDeadline(BULK_TIMEOUT_MILLIS);
+      calls.put(
+          frame.callId(), new Call(call.nodeId, call.requestType, deadlineNanos, call.callback));
+    } else {
+      call.callback.complete(frame.message(), null);
+    }
+  }
+
+  /** Fails every outstanding call to {@code nodeId}. Runs on the group thread. */
+  public void failCallsTo(int nodeId) {
+    calls.forEach(
+        (callId, call) -> {
+          if (call.nodeId == nodeId) {
+            failCall(callId, createDisconnectedException(nodeId));
+          }
+        });
+  }
+
+  /**
+   * Fails the calls whose deadline has passed. If a heartbeat is lost, the entries sent before it
+   * probably are too, so they do not wait for their longer timeout. Runs on the group thread.
+   */
+  public void expireCalls() {
+    long nowNanos = System.nanoTime();
+    calls.forEach(
+        (expiredId, expired) -> {
+          if (nowNanos - expired.deadlineNanos < 0) {
+            return;
+          }
+          calls.forEach(
+              (callId, call) -> {
+                if (callId <= expiredId
+                    && call.nodeId == expired.nodeId
+                    && call.requestType == expired.requestType) {
+                  failCall(
+                      callId, new InvokeTimeoutException("node " + call.nodeId + " is silent"));
+                }
+              });
+        });
+  }
+
+  private void failCall(long callId, RemotingException error) {
+    Call call = calls.remove(callId);
+    if (call != null) {
+      call.callback.complete(null, error);
+    }
+  }
+
+  private void sendFrame(int nodeId, Frame frame) {
+    // A probe has empty data and must stay in order with the entries. A heartbeat has none.
+    boolean isBulk =
+        frame.message() instanceof ChunkResponse
+            || (frame.message() instanceof AppendEntriesRequest request
+                && (request.hasData() || request.getEntriesCount() > 0));
+    transport.send(nodeId, isBulk ? Lane.BULK : Lane.CONTROL, TRANSPORT_CHANNEL, frame.encode());
+  }
+
+  private static long computeDeadline(long timeoutMillis) {
+    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  private static RemotingException createDisconnectedException(int nodeId) {
+    return new RemotingException("node " + nodeId + " is disconnected");
+  }
+}

@@ -1,0 +1,18 @@
+package dev.factd.raft.rpc;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import java.util.function.BooleanSupplier;
+
+/** Carries a replica's channel to the RPC client that SOFAJRaft creates for it. */
+public final class TransportNodeOptions extends NodeOptions {
+  final GroupChannel channel;
+  final BooleanSupplier mayCampaign;
+
+  /** Requests for votes and pre-votes are dropped while {@code mayCampaign} returns false. */
+  public TransportNodeOptions(GroupChannel channel, BooleanSupplier mayCampaign) {
+    this.channel = channel;
+    this.mayCampaign = mayCampaign;
+    setRpcDefaultTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
+    setRpcInstallSnapshotTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.factd.raft.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The durable file operations of one replica, and the destination of their errors. Thread-safe. */
+public final class Disk {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** An operation that may fail with a disk error. */
+  interface Operation {
+    void run() throws IOException;
+  }
+
+  private final BooleanSupplier isFull;
+  private final Consumer<Throwable> errorHandler;
+
+  /** Writes fail while {@code isFull} returns true. */
+  public Disk(BooleanSupplier isFull, Consumer<Throwable> errorHandler) {
+    this.isFull = isFull;
+    this.errorHandler = errorHandler;
+  }
+
+  /** Returns whether {@code operation} succeeded, and reports its error otherwise. */
+  boolean runOrReport(Operation operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (IOException e) {
+      reportError(e);
+      return false;
+    }
+  }
+
+  void reportError(IOException error) {
+    errorHandler.accept(error);
+  }
+
+  void checkSpace(Path file) throws IOException {
+    if (isFull.getAsBoolean()) {
+      throw new IOException(file + ": No space left on device (injected fault)");
+    }
+  }
+
+  void writeFully(Path file, FileChannel channel, ByteBuffer data, long offset) throws IOException {
+    checkSpace(file);
+    for (long position = offset; data.hasRemaining(); ) {
+      position += channel.write(data, position);
+    }
+  }
+
+  /** Creates or replaces {@code file} atomically and durably. */
+  void replaceFile(Path file, ByteBuffer content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeFully(file, channel, content, 0);
+      channel.force(false);
+    }
+    moveDurably(temporaryFile, file);
+  }
+
+  static ByteBuffer readFully(Path file, FileChannel channel, long offset, int length)
+      throws IOException {
+    ByteBuffer data = ByteBuffer.allocate(length);
+    while (data.position() < length) {
+      // The JDK keeps a direct buffer as large as a thread's largest read.
+      data.limit(Math.min(length, data.position() + (1 << 20)));
+      if (channel.read(data, offset + data.position()) < 0) {
+        throw new DamagedDataException(file, "it ends before offset " + (offset + length));
+      }
+    }
+    return data.flip();
+  }
+
+  static void moveDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParent(target);
+  }
+
+  static void deleteDurably(Path file) throws IOException {
+    Files.delete(file);
+    syncParent(file);
+  }
+
+  static void createDirectoriesDurably(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectoriesDurably(directory.resolve("..").toAbsolutePath().normalize());
+      Files.createDirectories(directory);
+      syncParent(directory);
+    }
+  }
+
+  /** Returns the files in {@code directory} whose names match {@code pattern}, sorted by name. */
+  static List<Path> listFiles(Path directory, String pattern) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().matches(pattern)).sorted().toList();
+    }
+  }
+
+  private static void syncParent(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path.toAbsolutePath().getParent(), READ)) {
+      channel.force(true);
+    }
+  }
+}

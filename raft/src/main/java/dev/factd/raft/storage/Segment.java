@@ -1,0 +1,231 @@
+package dev.factd.raft.storage;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+
+/**
+ * One file of consecutive log records. One thread writes; any thread reads.
+ *
+ * <p>A sync marker, {@code salt ^ offset}, is written after each fdatasync has returned. An invalid
+ * record before a marker was therefore durable and is damaged. One after the last marker is a torn
+ * write that was never acknowledged.
+ */
+final class Segment implements Closeable {
+  static final String NAME_PATTERN = "\\d{20}\\.segment";
+  private static final int HEADER_BYTES =
+      FileFormat.PREAMBLE_BYTES + 2 * Long.BYTES + Integer.BYTES;
+
+  /** An fdatasync that allocates no block and changes no file size needs no journal commit. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
+
+  /** After a larger batch, writing zeros first would cost more than the journal commit. */
+  private static final int MAX_PREALLOCATING_BATCH_BYTES = 32 << 10;
+
+  private final Disk disk;
+  private final Path file;
+  private final FileChannel channel;
+  private final long firstIndex;
+  private final long salt;
+
+  // Guarded by this.
+  private int[] recordOffsets = new int[64];
+  private int entryCount;
+
+  // Invariant: endOffset <= fileSize, and the bytes between them are zero.
+  private long endOffset = HEADER_BYTES;
+  private long fileSize;
+
+  private Segment(Disk disk, Path file, FileChannel channel) throws IOException {
+    this.disk = disk;
+    this.file = file;
+    this.channel = channel;
+    ByteBuffer header =
+        FileFormat.SEGMENT.readBlock(file, Disk.readFully(file, channel, 0, HEADER_BYTES));
+    firstIndex = header.getLong();
+    salt = header.getLong();
+    fileSize = channel.size();
+  }
+
+  static Segment create(Disk disk, Path directory, long firstIndex) throws IOException {
+    Path file = directory.resolve("%020d.segment".formatted(firstIndex));
+    ByteBuffer header = FileFormat.SEGMENT.allocateBuffer(HEADER_BYTES - FileFormat.PREAMBLE_BYTES);
+    header.putLong(firstIndex).putLong(ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE);
+    disk.replaceFile(file, FileFormat.appendChecksum(header).flip());
+    return open(disk, file, index -> {});
+  }
+
+  /** Verifies every record, and passes the index of each configuration entry to the consumer. */
+  static Segment open(Disk disk, Path file, LongConsumer configurationIndexes) throws IOException {
+    FileChannel channel = FileChannel.open(file, READ, WRITE);
+    try (Arena arena = Arena.ofConfined()) {
+      Segment segment = new Segment(disk, file, channel);
+      segment.scanRecords(
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer(),
+          configurationIndexes);
+      return segment;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private void scanRecords(ByteBuffer content, LongConsumer configurationIndexes)
+      throws DamagedDataException {
+    int offset = HEADER_BYTES;
+    while (true) {
+      if (isSyncMarker(content, offset)) {
+        offset += Long.BYTES;
+        continue;
+      }
+      int bodyOffset = offset + EntryCodec.HEADER_BYTES;
+      if (bodyOffset > content.limit()) {
+        break;
+      }
+      ByteBuffer header = content.slice(offset, EntryCodec.HEADER_BYTES);
+      int length = EntryCodec.readBodyLength(header, getNextIndex(), content.limit() - bodyOffset);
+      if (length < 0 || !EntryCodec.isIntact(header, content.slice(bodyOffset, length))) {
+        break;
+      }
+      if (EntryCodec.isConfiguration(header)) {
+        configurationIndexes.accept(getNextIndex());
+      }
+      addRecordOffset(offset);
+      offset = bodyOffset + length;
+    }
+    endOffset = offset;
+    for (int laterOffset = offset; laterOffset < content.limit(); laterOffset++) {
+      if (isSyncMarker(content, laterOffset)) {
+        throw createDamageException(getNextIndex(), offset);
+      }
+    }
+  }
+
+  private boolean isSyncMarker(ByteBuffer content, int offset) {
+    return offset + Long.BYTES <= content.limit() && content.getLong(offset) == (salt ^ offset);
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  synchronized long getNextIndex() {
+    return firstIndex + entryCount;
+  }
+
+  long getUsedBytes() {
+    return endOffset;
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  /** Appends {@code entries} durably. {@code buffer} is empty before and after the call. */
+  void appendEntries(List<LogEntry> entries, ByteBuffer buffer) throws IOException {
+    long startOffset = endOffset;
+    for (LogEntry entry : entries) {
+      if (entry.getId().getIndex() != getNextIndex()) {
+        throw new IOException(
+            "%s: expected entry %d, got %s".formatted(file, getNextIndex(), entry.getId()));
+      }
+      addRecordOffset(Math.toIntExact(endOffset + buffer.position()));
+      ByteBuffer body = EntryCodec.encodeBody(entry);
+      writeBuffered(EntryCodec.encodeHeader(entry, body), buffer);
+      writeBuffered(body, buffer);
+    }
+    flushBuffer(buffer);
+    if (endOffset + Long.BYTES > fileSize
+        && endOffset - startOffset <= MAX_PREALLOCATING_BATCH_BYTES) {
+      disk.writeFully(file, channel, ZEROS.duplicate(), endOffset);
+      fileSize = endOffset + ZEROS.capacity();
+    }
+    syncAndMark();
+  }
+
+  /** Durably removes the entries from {@code nextIndex} on, and any torn write after the rest. */
+  void truncateFrom(long nextIndex) throws IOException {
+    synchronized (this) {
+      if (nextIndex < getNextIndex()) {
+        entryCount = (int) (nextIndex - firstIndex);
+        endOffset = recordOffsets[entryCount];
+      }
+    }
+    channel.truncate(endOffset);
+    fileSize = endOffset;
+    syncAndMark();
+  }
+
+  LogEntry readEntry(long index) throws IOException {
+    int offset;
+    synchronized (this) {
+      offset = recordOffsets[(int) (index - firstIndex)];
+    }
+    ByteBuffer header = Disk.readFully(file, channel, offset, EntryCodec.HEADER_BYTES);
+    long bodyOffset = (long) offset + EntryCodec.HEADER_BYTES;
+    int length = EntryCodec.readBodyLength(header, index, channel.size() - bodyOffset);
+    if (length >= 0) {
+      ByteBuffer body = Disk.readFully(file, channel, bodyOffset, length);
+      if (EntryCodec.isIntact(header, body)) {
+        return EntryCodec.decodeEntry(header, body);
+      }
+    }
+    throw createDamageException(index, offset);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private DamagedDataException createDamageException(long index, int offset) {
+    return new DamagedDataException(
+        file, "entry %d at offset %d fails its checksum".formatted(index, offset));
+  }
+
+  private synchronized void addRecordOffset(int offset) {
+    if (entryCount == recordOffsets.length) {
+      recordOffsets = Arrays.copyOf(recordOffsets, 2 * entryCount);
+    }
+    recordOffsets[entryCount++] = offset;
+  }
+
+  private void syncAndMark() throws IOException {
+    channel.force(false);
+    writeAtEnd(ByteBuffer.allocate(Long.BYTES).putLong(0, salt ^ endOffset));
+  }
+
+  private void writeBuffered(ByteBuffer data, ByteBuffer buffer) throws IOException {
+    for (int offset = 0; offset < data.limit(); ) {
+      int length = Math.min(data.limit() - offset, buffer.remaining());
+      buffer.put(data.slice(offset, length));
+      offset += length;
+      if (!buffer.hasRemaining()) {
+        flushBuffer(buffer);
+      }
+    }
+  }
+
+  private void flushBuffer(ByteBuffer buffer) throws IOException {
+    writeAtEnd(buffer.flip());
+    buffer.clear();
+  }
+
+  private void writeAtEnd(ByteBuffer data) throws IOException {
+    int length = data.remaining();
+    disk.writeFully(file, channel, data, endOffset);
+    endOffset += length;
+    fileSize = Math.max(fileSize, endOffset);
+  }
+}

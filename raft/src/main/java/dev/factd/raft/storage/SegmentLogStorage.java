@@ -1,0 +1,240 @@
+package dev.factd.raft.storage;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft log, as a directory of {@link Segment} files. SOFAJRaft's disk thread makes all changes;
+ * any thread reads. See journal/raft-log-store.md.
+ */
+public final class SegmentLogStorage implements LogStorage {
+  /**
+   * A deleted segment stays open this long. SOFAJRaft checks an index and reads its entry without a
+   * common lock, and takes a missing entry for a disk error. The delay also moves the cost of
+   * freeing the blocks off the disk thread.
+   */
+  private static final Executor DELAYED_CLOSER =
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
+
+  private final Disk disk;
+  private final Path directory;
+  private final long segmentBytes;
+  private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final List<Long> configurationIndexes = new ArrayList<>();
+  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(512 << 10);
+  private final EntryCache cache = new EntryCache();
+
+  /** Excludes reads while entries are being removed; appends do not take it. */
+  private final ReadWriteLock removalLock = new ReentrantReadWriteLock();
+
+  // Segments before firstIndex are deleted, but still open.
+  private volatile long firstIndex;
+  private volatile long lastIndex;
+
+  /** Opens and verifies the log in {@code directory}, or creates it, and drops a torn tail. */
+  SegmentLogStorage(Disk disk, Path directory, long segmentBytes) throws IOException {
+    this.disk = disk;
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    try {
+      openSegments();
+    } catch (IOException e) {
+      shutdown();
+      throw e;
+    }
+  }
+
+  private void openSegments() throws IOException {
+    for (Path file : Disk.listFiles(directory, Segment.NAME_PATTERN)) {
+      Segment segment = Segment.open(disk, file, configurationIndexes::add);
+      long expectedIndex = segments.isEmpty() ? segment.getFirstIndex() : lastIndex + 1;
+      segments.put(segment.getFirstIndex(), segment);
+      if (segment.getFirstIndex() != expectedIndex) {
+        throw new DamagedDataException(directory, "entry " + expectedIndex + " is missing");
+      }
+      lastIndex = segment.getNextIndex() - 1;
+    }
+    if (segments.isEmpty()) {
+      addSegment(1);
+    }
+    firstIndex = segments.firstKey();
+    getLastSegment().truncateFrom(lastIndex + 1);
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    for (long index : configurationIndexes) {
+      LogEntry entry = getEntry(index);
+      if (entry == null) {
+        return false;
+      }
+      Configuration previous =
+          entry.getOldPeers() == null
+              ? new Configuration()
+              : new Configuration(entry.getOldPeers(), entry.getOldLearners());
+      Configuration current = new Configuration(entry.getPeers(), entry.getLearners());
+      options
+          .getConfigurationManager()
+          .add(new ConfigurationEntry(entry.getId().copy(), current, previous));
+    }
+    return true;
+  }
+
+  @Override
+  public void shutdown() {
+    segments.values().forEach(this::closeSegment);
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    return firstIndex;
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    removalLock.readLock().lock();
+    try {
+      Map.Entry<Long, Segment> segment = segments.floorEntry(index);
+      if (segment == null || index > lastIndex) {
+        return null;
+      }
+      LogEntry entry = cache.getEntry(index);
+      if (entry == null) {
+        entry = segment.getValue().readEntry(index);
+        cache.addEntry(entry);
+      }
+      return entry;
+    } catch (IOException e) {
+      disk.reportError(e);
+      return null;
+    } finally {
+      removalLock.readLock().unlock();
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The interface requires it.
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    boolean isAppended =
+        disk.runOrReport(
+            () -> {
+              if (getLastSegment().getUsedBytes() >= segmentBytes
+                  && getLastSegment().getFirstIndex() <= lastIndex) {
+                addSegment(lastIndex + 1);
+              }
+              getLastSegment().appendEntries(entries, writeBuffer);
+              entries.forEach(cache::addEntry);
+              lastIndex = getLastSegment().getNextIndex() - 1;
+            });
+    return isAppended ? entries.size() : 0;
+  }
+
+  /** Deletes whole segments only, oldest first, so that a crash leaves no gap. */
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    if (firstIndexKept > lastIndex + 1) {
+      return reset(firstIndexKept);
+    }
+    return disk.runOrReport(
+        () -> {
+          for (Segment segment : segments.subMap(firstIndex, segments.lastKey()).values()) {
+            if (segment.getNextIndex() <= firstIndexKept) {
+              Disk.deleteDurably(segment.getFile());
+              firstIndex = segment.getNextIndex();
+              DELAYED_CLOSER.execute(() -> closeSegment(segment));
+            }
+          }
+        });
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    return removeEntries(
+        () -> {
+          while (segments.lastKey() > lastIndexKept + 1) {
+            deleteLastSegment();
+          }
+          getLastSegment().truncateFrom(lastIndexKept + 1);
+          lastIndex = getLastSegment().getNextIndex() - 1;
+        });
+  }
+
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return removeEntries(
+        () -> {
+          while (segments.ceilingKey(firstIndex) != null) {
+            deleteLastSegment();
+          }
+          shutdown();
+          addSegment(nextLogIndex);
+          firstIndex = nextLogIndex;
+          lastIndex = nextLogIndex - 1;
+        });
+  }
+
+  private boolean removeEntries(Disk.Operation removal) {
+    removalLock.writeLock().lock();
+    try {
+      cache.clear();
+      return disk.runOrReport(removal);
+    } finally {
+      removalLock.writeLock().unlock();
+    }
+  }
+
+  private Segment getLastSegment() {
+    return segments.lastEntry().getValue();
+  }
+
+  private void addSegment(long segmentFirstIndex) throws IOException {
+    segments.put(segmentFirstIndex, Segment.create(disk, directory, segmentFirstIndex));
+  }
+
+  private void deleteLastSegment() throws IOException {
+    Disk.deleteDurably(getLastSegment().getFile());
+    closeSegment(getLastSegment());
+  }
+
+  private void closeSegment(Segment segment) {
+    removalLock.writeLock().lock();
+    try {
+      segments.remove(segment.getFirstIndex(), segment);
+    } finally {
+      removalLock.writeLock().unlock();
+    }
+    disk.runOrReport(segment::close);
+  }
+}

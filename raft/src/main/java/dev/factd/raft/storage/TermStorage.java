@@ -1,0 +1,68 @@
+package dev.factd.raft.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The term and the vote, in one checksummed file. SOFAJRaft writes under its node's lock. */
+public final class TermStorage implements RaftMetaStorage {
+  private final Disk disk;
+  private final Path file;
+  private volatile long term;
+  private PeerId votedFor = PeerId.emptyPeer();
+
+  TermStorage(Disk disk, Path file) throws IOException {
+    this.disk = disk;
+    this.file = file;
+    if (Files.exists(file)) {
+      ByteBuffer body = FileFormat.TERM.readBlock(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+      term = body.getLong();
+      votedFor.parse(UTF_8.decode(body).toString());
+    }
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+
+  /** Returns the stored term. Any thread may call it. */
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    return votedFor;
+  }
+
+  @Override
+  public boolean setTerm(long newTerm) {
+    return setTermAndVotedFor(newTerm, votedFor);
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId candidate) {
+    return setTermAndVotedFor(term, candidate);
+  }
+
+  @Override
+  public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+    term = newTerm;
+    votedFor = candidate;
+    byte[] vote = candidate.toString().getBytes(UTF_8);
+    ByteBuffer content = FileFormat.TERM.allocateBuffer(Long.BYTES + vote.length + Integer.BYTES);
+    FileFormat.appendChecksum(content.putLong(newTerm).put(vote)).flip();
+    return disk.runOrReport(() -> disk.replaceFile(file, content));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.factd.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Keeps every payload, and throws when a call violates the contract of {@link StateMachine}. */
+final class RecordingStateMachine implements StateMachine {
+  final List<Members> reportedMembers = new CopyOnWriteArrayList<>();
+  final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  volatile boolean isLeader;
+  volatile boolean isCaughtUp;
+  volatile int valueCountAtCatchUp;
+  volatile int loadedSnapshotCount;
+
+  private List<String> values = new ArrayList<>();
+  private long lastIndex;
+  private volatile boolean isCaptureOpen;
+
+  synchronized List<String> getValues() {
+    return List.copyOf(values);
+  }
+
+  @Override
+  public synchronized void applyEntry(long logIndex, long term, byte[] payload) {
+    checkContract(logIndex > lastIndex, "indexes increase");
+    lastIndex = logIndex;
+    values.add(new String(payload, ISO_8859_1));
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    checkContract(isCaughtUp && !reportedMembers.isEmpty(), "a leader has caught up");
+    checkContract(!isLeader, "onLeaderStop precedes the next onLeaderStart");
+    checkContract(leaderTerms.isEmpty() || term > leaderTerms.getLast(), "one start for a term");
+    leaderTerms.add(term);
+    isLeader = true;
+  }
+
+  @Override
+  public void onLeaderStop() {
+    checkContract(isLeader, "onLeaderStart precedes onLeaderStop");
+    isLeader = false;
+  }
+
+  @Override
+  public void onMembersChange(Members members) {
+    reportedMembers.add(members);
+  }
+
+  @Override
+  public void onCaughtUp() {
+    checkContract(!isCaughtUp, "onCaughtUp is called once");
+    valueCountAtCatchUp = getValues().size();
+    isCaughtUp = true;
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    checkContract(!isCaptureOpen, "one capture is open at a time");
+    isCaptureOpen = true;
+    List<String> capturedValues = getValues();
+    return new Snapshot() {
+      @Override
+      public void writeTo(OutputStream output) throws IOException {
+        DataOutputStream data = new DataOutputStream(output);
+        data.writeInt(capturedValues.size());
+        for (String value : capturedValues) {
+          data.writeInt(value.length());
+          data.write(value.getBytes(ISO_8859_1));
+        }
+      }
+
+      @Override
+      public void close() {
+        isCaptureOpen = false;
+      }
+    };
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    DataInputStream data = new DataInputStream(input);
+    List<String> loadedValues = new ArrayList<>();
+    for (int remainingCount = data.readInt(); remainingCount > 0; remainingCount--) {
+      loadedValues.add(new String(data.readNBytes(data.readInt()), ISO_8859_1));
+    }
+    checkContract(data.read() == -1, "the stream ends with the state");
+    return () -> replaceValues(loadedValues);
+  }
+
+  private synchronized void replaceValues(List<String> loadedValues) {
+    values = loadedValues;
+    loadedSnapshotCount = loadedSnapshotCount + 1;
+  }
+
+  private static void checkContract(boolean condition, String rule) {
+    if (!condition) {
+      throw new AssertionError("contract violated: " + rule);
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package dev.factd.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** The replicas of one group in this process, with real sockets and directories. */
+final class TestCluster implements AutoCloseable {
+  private static final int MAX_NODE_COUNT = 5;
+
+  /** SOFAJRaft registers nodes by group and id for the whole process, so clusters differ in id. */
+  private static final AtomicInteger NEXT_GROUP_ID = new AtomicInteger();
+
+  /**
+   * Below the range of ephemeral ports, which a connection could take while a node is stopped.
+   * Clusters in one process never share a port.
+   */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(10_000 + new Random().nextInt(20_000));
+
+  record Running(TestNode node, ConsensusGroup group, RecordingStateMachine state) {}
+
+  final int groupId = NEXT_GROUP_ID.getAndIncrement();
+  final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+  /** The values whose commit a leader has confirmed. */
+  final List<String> committedValues = new ArrayList<>();
+
+  RaftSettings settings = RaftSettings.createDefault();
+  Members knownMembers;
+  int preferredLeader;
+
+  private final Path directory;
+  private final Map<Integer, String> addresses = new HashMap<>();
+  private final Map<Integer, Running> nodes = new ConcurrentSkipListMap<>();
+  private final Random random = new Random(1);
+
+  TestCluster(Path directory, int voterCount) {
+    this.directory = directory;
+    knownMembers = new Members(IntStream.range(0, voterCount).boxed().toList(), List.of());
+    for (int nodeId = 0; nodeId < MAX_NODE_COUNT; nodeId++) {
+      addresses.put(nodeId, "127.0.0.1:" + findFreePort());
+    }
+  }
+
+  static int findFreePort() {
+    int port = NEXT_PORT.getAndIncrement();
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      return findFreePort();
+    }
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await()
+        .dontCatchUncaughtExceptions()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofSeconds(60));
+  }
+
+  /** Asserts that {@code condition} holds for longer than an election can take. */
+  static void assertRemainsTrue(Callable<Boolean> condition) throws Exception {
+    for (int pollCount = 0; pollCount < 250; pollCount++) {
+      assertThat(condition.call()).isTrue();
+      Thread.sleep(10);
+    }
+  }
+
+  void startVoters() throws IOException {
+    for (int nodeId : knownMembers.voters()) {
+      startNodes(nodeId);
+    }
+  }
+
+  void startNodes(int... nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      openGroup(
+          nodeId,
+          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add));
+    }
+  }
+
+  void openGroup(int nodeId, TestNode node) {
+    RecordingStateMachine state = new RecordingStateMachine();
+    ConsensusGroup group =
+        node.consensus.openGroup(groupId, knownMembers, preferredLeader, state, node.executor);
+    nodes.put(nodeId, new Running(node, group, state));
+  }
+
+  void crashNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      nodes.remove(nodeId).node.crash();
+    }
+  }
+
+  Running getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  RecordingStateMachine getState(int nodeId) {
+    return nodes.get(nodeId).state;
+  }
+
+  Path getDataDirectory(int nodeId) {
+    return directory.resolve("node-" + nodeId);
+  }
+
+  Path getGroupDirectory(int nodeId) {
+    return getDataDirectory(nodeId).resolve("groups/" + groupId);
+  }
+
+  /** Returns the replica's files with {@code extension}, sorted by name. */
+  List<Path> listFiles(int nodeId, String extension) throws IOException {
+    Path parent =
+        getGroupDirectory(nodeId).resolve(extension.equals("segment") ? "log" : "snapshot");
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.filter(file -> file.toString().endsWith("." + extension)).sorted().toList();
+    }
+  }
+
+  void wipeDisk(int nodeId) throws IOException {
+    FileUtils.deleteDirectory(getDataDirectory(nodeId).toFile());
+  }
+
+  void saveDisk(int nodeId) throws IOException {
+    FileUtils.copyDirectory(getDataDirectory(nodeId).toFile(), directory.resolve("saved").toFile());
+  }
+
+  void restoreDisk(int nodeId) throws IOException {
+    wipeDisk(nodeId);
+    FileUtils.copyDirectory(directory.resolve("saved").toFile(), getDataDirectory(nodeId).toFile());
+  }
+
+  /** Drops all messages to and from {@code isolatedId}. Connections stay open. */
+  void isolateNode(int isolatedId) {
+    nodes.forEach(
+        (nodeId, running) ->
+            running.node.transport.injectFaults(
+                nodeId == isolatedId ? addresses.keySet() : Set.of(isolatedId), 0));
+  }
+
+  void healNetwork() {
+    nodes.values().forEach(running -> running.node.transport.injectFaults(Set.of(), 0));
+  }
+
+  /** Returns the node that leads in the highest term. */
+  Optional<Integer> findLeader() {
+    return nodes.keySet().stream()
+        .filter(nodeId -> getState(nodeId).isLeader)
+        .max((first, second) -> Long.compare(getLeaderTerm(first), getLeaderTerm(second)));
+  }
+
+  long getLeaderTerm(int nodeId) {
+    return getState(nodeId).leaderTerms.getLast();
+  }
+
+  int waitForLeader() {
+    return await().until(this::findLeader, Optional::isPresent).orElseThrow();
+  }
+
+  /** Makes {@code nodeId} the leader, whichever node won the election. */
+  void moveLeadership(int nodeId) {
+    await()
+        .until(
+            () -> {
+              nodes.values().forEach(running -> running.group.transferLeadership(nodeId));
+              return findLeader().equals(Optional.of(nodeId));
+            });
+  }
+
+  /** Commits {@code count} incompressible values, repeating those that a lost term dropped. */
+  void commitValues(int count, int valueBytes) {
+    int expectedCount = committedValues.size() + count;
+    while (committedValues.size() < expectedCount) {
+      int leaderId = waitForLeader();
+      Running leader = getNode(leaderId);
+      long term = getLeaderTerm(leaderId);
+      for (int index = leader.state.getValues().size(); index < expectedCount; index++) {
+        byte[] payload = new byte[valueBytes];
+        random.nextBytes(payload);
+        leader.group.append(term, payload);
+      }
+      await()
+          .until(
+              () ->
+                  leader.state.getValues().size() >= expectedCount
+                      || !leader.state.isLeader
+                      || getLeaderTerm(leaderId) != term);
+      List<String> values = leader.state.getValues();
+      assertThat(values.subList(0, committedValues.size()).equals(committedValues))
+          .as("leader %d has every committed value", leaderId)
+          .isTrue();
+      committedValues.addAll(values.subList(committedValues.size(), values.size()));
+    }
+  }
+
+  void appendValue(int nodeId, long term, String value) {
+    getNode(nodeId).group.append(term, value.getBytes(ISO_8859_1));
+  }
+
+  /** Waits until each running node has caught up and holds exactly the committed values. */
+  void waitForConvergence() {
+    nodes.forEach(
+        (nodeId, running) ->
+            await()
+                .alias("node " + nodeId + " converges")
+                .failFast(() -> assertThat(fatalErrors).isEmpty())
+                .until(
+                    () ->
+                        running.state.isCaughtUp
+                            && running.state.getValues().equals(committedValues)));
+  }
+
+  /** Repeats changeMembers, as its contract requires, until a leader reports {@code target}. */
+  void changeMembers(Members target) {
+    await()
+        .until(
+            () -> {
+              nodes.values().forEach(running -> running.group.changeMembers(target));
+              return findLeader()
+                  .filter(leader -> getState(leader).reportedMembers.getLast().equals(target))
+                  .isPresent();
+            });
+  }
+
+  Throwable takeFatalError() {
+    await().until(() -> !fatalErrors.isEmpty());
+    return fatalErrors.removeFirst();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodes.keySet()).forEach(this::crashNodes);
+    assertThat(fatalErrors).isEmpty();
+  }
+}
