@@ -1,0 +1,86 @@
+package dev.factd.core.fact;
+
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.ByteReader;
+
+/**
+ * An encoded set of key hashes with the versions that were read, and of references to shared
+ * segments, which are closures too. The encoding is: entry count, segment count, the sorted hashes,
+ * the segment ids, then the versions.
+ */
+public final class Closure {
+  private final byte[] bytes;
+  private final int entryCount;
+  private final int segmentCount;
+  private final int hashesOffset;
+
+  public Closure(byte[] bytes, int offset) {
+    ByteReader reader = new ByteReader(bytes, offset);
+    this.bytes = bytes;
+    this.entryCount = reader.readInt();
+    this.segmentCount = reader.readInt();
+    this.hashesOffset = reader.getPosition();
+  }
+
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  public int getSegmentCount() {
+    return segmentCount;
+  }
+
+  /** Indexes from {@link #getEntryCount} on return the segment ids. */
+  public long getHash(int index) {
+    return ByteReader.readLongAt(bytes, hashesOffset + index * Long.BYTES);
+  }
+
+  public long getSegmentId(int index) {
+    return getHash(entryCount + index);
+  }
+
+  /** Returns a reader of one varint for each entry. */
+  public ByteReader readVersions() {
+    return new ByteReader(bytes, hashesOffset + (entryCount + segmentCount) * Long.BYTES);
+  }
+
+  /** Returns the index of an entry, or -1. */
+  public int findEntry(long hash) {
+    int low = 0;
+    int high = entryCount - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      long stored = getHash(middle);
+      if (stored == hash) {
+        return middle;
+      } else if (stored < hash) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
+  public long findChangedEntry(EvidenceTable evidence) {
+    ByteReader versions = readVersions();
+    for (int index = 0; index < entryCount; index++) {
+      long hash = getHash(index);
+      if (evidence.getVersion(hash) > versions.readVarint()) {
+        return hash;
+      }
+    }
+    return 0;
+  }
+
+  /** Whether the entry for {@code hash} exists and has no newer version. */
+  public boolean isEntryCurrent(long hash, EvidenceTable evidence) {
+    int index = findEntry(hash);
+    ByteReader versions = readVersions();
+    for (int skipped = 0; skipped < index; skipped++) {
+      versions.readVarint();
+    }
+    return index >= 0 && evidence.getVersion(hash) <= versions.readVarint();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.factd.core.fact;
+
+import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import java.util.Arrays;
+
+/** Merges closures. Where versions of a key disagree, the oldest counts. One thread reuses it. */
+public final class ClosureBuilder {
+  // Up to this size, insertion keeps the entries sorted and distinct.
+  private static final int INSERTION_LIMIT = 64;
+
+  private final ByteWriter writer = new ByteWriter();
+  private final LongRBTreeSet segmentIds = new LongRBTreeSet();
+  private long[] hashes = new long[INSERTION_LIMIT];
+  private long[] versions = new long[INSERTION_LIMIT];
+  private int count;
+  private boolean isSorted = true;
+
+  public void addEntry(long hash, long version) {
+    if (count >= INSERTION_LIMIT) {
+      hashes = LongArrays.grow(hashes, count + 1);
+      versions = LongArrays.grow(versions, count + 1);
+      hashes[count] = hash;
+      versions[count++] = version;
+      isSorted = false;
+      return;
+    }
+    int index = Arrays.binarySearch(hashes, 0, count, hash);
+    if (index >= 0) {
+      versions[index] = Math.min(versions[index], version);
+      return;
+    }
+    for (int target = count++; target > ~index; target--) {
+      hashes[target] = hashes[target - 1];
+      versions[target] = versions[target - 1];
+    }
+    hashes[~index] = hash;
+    versions[~index] = version;
+  }
+
+  public void addSegment(long segmentId) {
+    segmentIds.add(segmentId);
+  }
+
+  public void addClosure(Closure closure) {
+    ByteReader reader = closure.readVersions();
+    for (int index = 0; index < closure.getEntryCount(); index++) {
+      addEntry(closure.getHash(index), reader.readVarint());
+    }
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      addSegment(closure.getSegmentId(index));
+    }
+  }
+
+  /** Returns the number of distinct entries and segments. */
+  public int getSize() {
+    sortEntries();
+    return count + segmentIds.size();
+  }
+
+  /** Returns the encoding, and empties the builder. */
+  public byte[] takeBytes() {
+    sortEntries();
+    writer.writeVarint(count).writeVarint(segmentIds.size());
+    for (int index = 0; index < count; index++) {
+      writer.writeLong(hashes[index]);
+    }
+    if (!segmentIds.isEmpty()) {
+      segmentIds.forEach(writer::writeLong);
+      segmentIds.clear();
+    }
+    for (int index = 0; index < count; index++) {
+      writer.writeVarint(versions[index]);
+    }
+    count = 0;
+    return writer.takeBytes();
+  }
+
+  private void sortEntries() {
+    if (isSorted) {
+      return;
+    }
+    LongArrays.quickSort(hashes, versions, 0, count);
+    int distinctCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (distinctCount == 0 || hashes[index] != hashes[distinctCount - 1]) {
+        hashes[distinctCount] = hashes[index];
+        versions[distinctCount++] = versions[index];
+      }
+    }
+    count = distinctCount;
+    isSorted = true;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.factd.core.fact;
+
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.NoticeLog;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.RecordTable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The applied state of one shard replica. The shard loop writes; any thread may read facts. */
+public final class FactStore {
+  private final EvidenceTable evidence;
+  private final RecordTable facts;
+  private final SegmentStore segments;
+  private final Outbox outbox;
+  private volatile long sweptRevision;
+
+  // The last applied entry's term, and its ordinal in that term.
+  private long entryTerm;
+  private long entryOrdinal;
+
+  public FactStore(EvidenceTable evidence, NoticeLog noticeLog) {
+    this(evidence, noticeLog, 0, 0);
+  }
+
+  private FactStore(EvidenceTable evidence, NoticeLog noticeLog, int factCount, int segmentCount) {
+    this.evidence = evidence;
+    this.facts = new RecordTable(factCount);
+    this.segments = new SegmentStore(evidence, segmentCount);
+    this.outbox = new Outbox(noticeLog);
+  }
+
+  public RecordTable getTable() {
+    return facts;
+  }
+
+  public SegmentStore getSegments() {
+    return segments;
+  }
+
+  public Outbox getOutbox() {
+    return outbox;
+  }
+
+  public long getSweptRevision() {
+    return sweptRevision;
+  }
+
+  public long getMemoryBytes() {
+    return facts.getMemoryBytes() + segments.table.getMemoryBytes();
+  }
+
+  public @Nullable FactRecord get(long hash) {
+    byte[] bytes = facts.get(hash);
+    return bytes == null ? null : new FactRecord(bytes);
+  }
+
+  /**
+   * Returns the fact if this copy is current. A fact is recommitted only after it went stale, so
+   * after a barrier a current copy is the newest, however far this replica lags.
+   */
+  public @Nullable FactRecord findCurrent(long hash, byte[] key) {
+    long swept = sweptRevision;
+    FactRecord record = get(hash);
+    // A replica that lacks a sweep cannot tell which facts the dropped tombstones made stale.
+    return record != null
+            && record.hasKey(key)
+            && isCurrent(record)
+            && swept >= evidence.getDroppedThrough()
+        ? record
+        : null;
+  }
+
+  /** Only for a record that reflects every sweep whose tombstones are dropped. */
+  public boolean isCurrent(FactRecord record) {
+    return record.isCommitted()
+        && !record.hasStaleMark()
+        && segments.isCurrent(record.getClosure());
+  }
+
+  boolean advanceOrdinal(long term, long ordinal) {
+    if (ordinal != (term == entryTerm ? entryOrdinal + 1 : 1)) {
+      return false;
+    }
+    entryTerm = term;
+    entryOrdinal = ordinal;
+    return true;
+  }
+
+  void putFact(long hash, byte[] source, int offset, int length) {
+    // A record's segments are stored before it, so most shards skip the reference counts.
+    if (segments.table.getSize() > 0) {
+      releaseSegments(hash);
+      FactRecord record = new FactRecord(Arrays.copyOfRange(source, offset, offset + length));
+      segments.addReferences(record.getClosure(), 1);
+    }
+    facts.put(hash, source, offset, length);
+  }
+
+  void deleteFact(long hash) {
+    releaseSegments(hash);
+    facts.remove(hash);
+  }
+
+  private void releaseSegments(long hash) {
+    FactRecord previous = segments.hasReferences() ? get(hash) : null;
+    if (previous != null) {
+      segments.addReferences(previous.getClosure(), -1);
+    }
+  }
+
+  void addSegment(long segmentId, byte[] encoding) {
+    segments.add(segmentId, encoding);
+  }
+
+  void recordSweep(long revision) {
+    sweptRevision = Math.max(sweptRevision, revision);
+  }
+
+  /** Frees the storage that garbage collection does not. */
+  public void destroy() {
+    outbox.destroy();
+  }
+
+  public StateMachine.Snapshot captureSnapshot() {
+    long[] positions = {sweptRevision, entryTerm, entryOrdinal};
+    RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
+    RecordTable.Snapshot segmentSnapshot = segments.table.captureSnapshot();
+    Outbox outboxSnapshot = outbox.copyForSnapshot();
+    return new StateMachine.Snapshot() {
+      @Override
+      public void writeTo(OutputStream stream) throws IOException {
+        DataOutputStream output = new DataOutputStream(stream);
+        output.writeInt(factSnapshot.getRecordCount());
+        output.writeInt(segmentSnapshot.getRecordCount());
+        for (long position : positions) {
+          output.writeLong(position);
+        }
+        segmentSnapshot.writeTo(output);
+        factSnapshot.writeTo(output);
+        outboxSnapshot.writeTo(output);
+      }
+
+      @Override
+      public void close() {
+        factSnapshot.close();
+        segmentSnapshot.close();
+      }
+    };
+  }
+
+  public static FactStore readSnapshot(
+      InputStream stream, EvidenceTable evidence, NoticeLog noticeLog) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    FactStore store = new FactStore(evidence, noticeLog, input.readInt(), input.readInt());
+    store.sweptRevision = input.readLong();
+    store.entryTerm = input.readLong();
+    store.entryOrdinal = input.readLong();
+    RecordTable.readRecords(input, store::addSegment);
+    RecordTable.readRecords(input, (hash, bytes) -> store.putFact(hash, bytes, 0, bytes.length));
+    store.outbox.readFrom(input);
+    return store;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.factd.core.fact;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.InputKey;
+import java.nio.charset.StandardCharsets;
+
+/** Names a direct input of a fact and, in a commit, the version that was read. */
+public final class InputRef {
+  private final byte[] key;
+  private final long hash;
+  private final long version;
+  private final boolean isAbsent;
+
+  InputRef(byte[] key, long hash, long version, boolean isAbsent) {
+    this.key = key;
+    this.hash = hash;
+    this.version = version;
+    this.isAbsent = isAbsent;
+  }
+
+  public static InputRef of(int kind, byte[] key) {
+    return new InputRef(key, KeyHash.of(kind, key), 0, false);
+  }
+
+  public static InputRef of(InputKey input) {
+    return of(input.getKindValue(), input.getKey().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** An absent record has the version of its tombstone, or 0. */
+  public InputRef withVersion(long version, boolean isAbsent) {
+    return new InputRef(key, hash, version, isAbsent);
+  }
+
+  /** The caller must not modify the result. */
+  public byte[] getKey() {
+    return key;
+  }
+
+  public String getKeyText() {
+    return new String(key, StandardCharsets.UTF_8);
+  }
+
+  public ByteString copyKey() {
+    return ByteString.copyFrom(key);
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  public int getKind() {
+    return KeyHash.getKind(hash);
+  }
+
+  public boolean isFact() {
+    return getKind() == KeyHash.FACT;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public boolean isAbsent() {
+    return isAbsent;
+  }
+
+  /** Returns the version that clients see, which is 0 for an absent record. */
+  public long getPublicVersion() {
+    return isAbsent ? 0 : version;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.factd.core.fact;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.api.NoticeLog;
+import dev.factd.protocol.NoticeBatch;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's subscriptions, and the notices that one of them has not acknowledged. It is replicated
+ * state. Runs on the shard loop.
+ */
+public final class Outbox {
+  /** Every notice up to {@code cursor} is acknowledged, or older than the subscription. */
+  public record Subscription(String name, String prefix, long cursor) {}
+
+  private final NoticeLog log;
+  private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
+  private long lastVersion;
+
+  Outbox(NoticeLog log) {
+    this.log = log;
+  }
+
+  /** Returns the version of the shard's last commit or delete. */
+  public long getLastVersion() {
+    return lastVersion;
+  }
+
+  public long getByteCount() {
+    return log.getByteCount();
+  }
+
+  public Map<String, Subscription> getSubscriptions() {
+    return Collections.unmodifiableMap(subscriptions);
+  }
+
+  public @Nullable Subscription findSlowestSubscription() {
+    return subscriptions.values().stream()
+        .min(Comparator.comparingLong(Subscription::cursor))
+        .orElse(null);
+  }
+
+  /** Returns the first batch that has a notice after {@code version}. */
+  public @Nullable NoticeBatch readBatchAfter(long version) {
+    byte[] chunk = log.readChunkAfter(version);
+    try {
+      return chunk == null ? null : NoticeBatch.parseFrom(chunk);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("undecodable notices after version " + version, e);
+    }
+  }
+
+  void appendNotices(long newLastVersion, byte[] encodedBatch) {
+    lastVersion = newLastVersion;
+    if (!subscriptions.isEmpty()) {
+      log.appendChunk(newLastVersion, encodedBatch);
+    }
+  }
+
+  void subscribe(String name, String prefix) {
+    subscriptions.putIfAbsent(name, new Subscription(name, prefix, lastVersion));
+  }
+
+  void unsubscribe(String name) {
+    subscriptions.remove(name);
+    trimLog();
+  }
+
+  void advanceCursor(String name, long version) {
+    subscriptions.computeIfPresent(
+        name, (_, old) -> new Subscription(name, old.prefix(), Math.max(old.cursor(), version)));
+    trimLog();
+  }
+
+  private void trimLog() {
+    Subscription slowest = findSlowestSubscription();
+    log.trimThrough(slowest == null ? lastVersion : slowest.cursor());
+  }
+
+  void destroy() {
+    log.destroy();
+  }
+
+  /** Returns a copy that shares the log, and supports only {@link #writeTo}. */
+  Outbox copyForSnapshot() {
+    Outbox copy = new Outbox(log);
+    copy.subscriptions.putAll(subscriptions);
+    copy.lastVersion = lastVersion;
+    return copy;
+  }
+
+  /** Omits chunks trimmed since the capture: the log entries that trimmed them are committed. */
+  void writeTo(DataOutputStream output) throws IOException {
+    output.writeLong(lastVersion);
+    output.writeInt(subscriptions.size());
+    for (Subscription subscription : subscriptions.values()) {
+      output.writeUTF(subscription.name());
+      output.writeUTF(subscription.prefix());
+      output.writeLong(subscription.cursor());
+    }
+    NoticeBatch batch = readBatchAfter(0);
+    while (batch != null && batch.getLastVersion() <= lastVersion) {
+      output.writeLong(batch.getLastVersion());
+      output.writeInt(batch.getSerializedSize());
+      output.write(batch.toByteArray());
+      batch = readBatchAfter(batch.getLastVersion());
+    }
+    output.writeLong(0);
+  }
+
+  void readFrom(DataInputStream input) throws IOException {
+    lastVersion = input.readLong();
+    for (int count = input.readInt(); count > 0; count--) {
+      String name = input.readUTF();
+      subscriptions.put(name, new Subscription(name, input.readUTF(), input.readLong()));
+    }
+    for (long version = input.readLong(); version != 0; version = input.readLong()) {
+      log.appendChunk(version, input.readNBytes(input.readInt()));
+    }
+  }
+}

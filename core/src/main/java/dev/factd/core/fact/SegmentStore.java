@@ -1,0 +1,202 @@
+package dev.factd.core.fact;
+
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wide closures of one shard, each stored once and referenced by an id that is never reused.
+ * The shard loop writes, and any thread may check a closure.
+ */
+public final class SegmentStore {
+  private static final long STALE = -1;
+
+  /** Receives segments. */
+  public interface Visitor {
+    void visitSegment(long segmentId, byte[] encoding);
+  }
+
+  final RecordTable table;
+  private final EvidenceTable evidence;
+  private final Long2IntOpenHashMap referenceCounts = new Long2IntOpenHashMap();
+
+  // Segments that this replica, as leader, has logged and not yet applied.
+  private final Map<Long, byte[]> pending = new ConcurrentHashMap<>();
+
+  // The evidence change count at which a segment and its descendants were current, or STALE.
+  private final Map<Long, Long> checks = new ConcurrentHashMap<>();
+
+  SegmentStore(EvidenceTable evidence, int expectedSize) {
+    this.evidence = evidence;
+    this.table = new RecordTable(expectedSize);
+  }
+
+  public RecordTable getTable() {
+    return table;
+  }
+
+  public boolean contains(long segmentId) {
+    return pending.containsKey(segmentId) || table.contains(segmentId);
+  }
+
+  public byte @Nullable [] get(long segmentId) {
+    byte[] encoding = pending.get(segmentId);
+    return encoding != null ? encoding : table.get(segmentId);
+  }
+
+  public boolean isReferenced(long segmentId) {
+    return referenceCounts.containsKey(segmentId);
+  }
+
+  public void addPending(long segmentId, byte[] encoding) {
+    pending.put(segmentId, encoding);
+  }
+
+  public void clearPending() {
+    pending.keySet().forEach(checks::remove);
+    pending.clear();
+  }
+
+  /** Whether no entry of the closure or of its segments has a newer version. */
+  public boolean isCurrent(Closure closure) {
+    if (closure.findChangedEntry(evidence) != 0) {
+      return false;
+    }
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      if (!isSegmentCurrent(closure.getSegmentId(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Costs O(1) if no evidence has changed since the last call. A missing segment is not current.
+   */
+  public boolean isSegmentCurrent(long rootId) {
+    long changeCount = evidence.getChangeCount();
+    long rootCheck = checks.getOrDefault(rootId, STALE - 1);
+    if (rootCheck >= changeCount || rootCheck == STALE) {
+      return rootCheck != STALE;
+    }
+    LongArrayList unchecked = LongArrayList.of(rootId);
+    LongOpenHashSet visited = LongOpenHashSet.of(rootId);
+    for (int next = 0; next < unchecked.size(); next++) {
+      long segmentId = unchecked.getLong(next);
+      Long check = checks.get(segmentId);
+      if (check != null && check >= changeCount) {
+        continue;
+      }
+      byte[] encoding = get(segmentId);
+      if (encoding == null) {
+        return false;
+      }
+      Closure segment = new Closure(encoding, 0);
+      if ((check != null && check == STALE) || hasChanged(segment, check, changeCount)) {
+        checks.put(segmentId, STALE);
+        checks.put(rootId, STALE);
+        return false;
+      }
+      for (int index = 0; index < segment.getSegmentCount(); index++) {
+        if (visited.add(segment.getSegmentId(index))) {
+          unchecked.add(segment.getSegmentId(index));
+        }
+      }
+    }
+    unchecked.forEach(
+        segmentId -> checks.merge(segmentId, changeCount, (old, now) -> old == STALE ? old : now));
+    return true;
+  }
+
+  /** Looks only at the changes since the last check, if they are fewer than the entries. */
+  private boolean hasChanged(Closure segment, @Nullable Long checkedCount, long changeCount) {
+    if (checkedCount != null && changeCount - checkedCount < segment.getEntryCount() / 2) {
+      long index = checkedCount;
+      while (index < changeCount && segment.findEntry(evidence.getRecentChange(index)) < 0) {
+        index++;
+      }
+      if (index == changeCount
+          && evidence.getChangeCount() - checkedCount < EvidenceTable.RECENT_CHANGE_COUNT) {
+        return false;
+      }
+    }
+    return segment.findChangedEntry(evidence) != 0;
+  }
+
+  /**
+   * Visits the segments that {@code closure} refers to, directly or not. It neither visits nor
+   * descends into one that {@code shouldVisit} rejects, which must reject those already visited.
+   * Returns false if a segment is missing.
+   */
+  public boolean visitSegments(Closure closure, LongPredicate shouldVisit, Visitor visitor) {
+    return visitSegments(closure, this::get, shouldVisit, visitor);
+  }
+
+  /** Finds the encoding of a segment. */
+  public interface Source {
+    byte @Nullable [] findSegment(long segmentId);
+  }
+
+  /** Like the instance method, for segments from any source. */
+  public static boolean visitSegments(
+      Closure closure, Source source, LongPredicate shouldVisit, Visitor visitor) {
+    LongArrayList stack = new LongArrayList();
+    pushSegments(closure, stack);
+    boolean isComplete = true;
+    while (!stack.isEmpty()) {
+      long segmentId = stack.popLong();
+      if (shouldVisit.test(segmentId)) {
+        byte[] encoding = source.findSegment(segmentId);
+        if (encoding == null) {
+          isComplete = false;
+        } else {
+          visitor.visitSegment(segmentId, encoding);
+          pushSegments(new Closure(encoding, 0), stack);
+        }
+      }
+    }
+    return isComplete;
+  }
+
+  private static void pushSegments(Closure closure, LongArrayList stack) {
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      stack.push(closure.getSegmentId(index));
+    }
+  }
+
+  void add(long segmentId, byte[] encoding) {
+    if (!table.contains(segmentId)) {
+      table.put(segmentId, encoding);
+      addReferences(new Closure(encoding, 0), 1);
+    }
+    pending.remove(segmentId);
+  }
+
+  void dropIfUnreferenced(long segmentId) {
+    byte[] encoding = table.get(segmentId);
+    if (encoding != null && !isReferenced(segmentId)) {
+      addReferences(new Closure(encoding, 0), -1);
+      table.remove(segmentId);
+      checks.remove(segmentId);
+    }
+  }
+
+  void addReferences(Closure closure, int delta) {
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      long segmentId = closure.getSegmentId(index);
+      if (referenceCounts.addTo(segmentId, delta) + delta == 0) {
+        referenceCounts.remove(segmentId);
+      }
+    }
+  }
+
+  boolean hasReferences() {
+    return !referenceCounts.isEmpty();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.factd.core.fact;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.protocol.NoticeBatch;
+
+/**
+ * Encodes and applies the entries of a shard's log: the leader's term and the entry's ordinal in
+ * that term, then operations. The leader has made every decision, so replicas only copy bytes.
+ */
+public final class ShardEntry {
+  // These numbers are stored.
+  private static final int PUT_FACT = 1;
+  private static final int DELETE_FACT = 2;
+  private static final int ADD_SEGMENT = 3;
+  private static final int DROP_SEGMENT = 4;
+  private static final int NOTICES = 5;
+  private static final int SUBSCRIBE = 6;
+  private static final int UNSUBSCRIBE = 7;
+  private static final int ADVANCE_CURSOR = 8;
+  private static final int SWEEP = 9;
+
+  private final ByteWriter writer = new ByteWriter();
+
+  public void begin(long term, long ordinal) {
+    writer.writeVarint(term).writeVarint(ordinal);
+  }
+
+  /** Returns 0 before {@link #begin}. */
+  public int getLength() {
+    return writer.getLength();
+  }
+
+  public byte[] takeBytes() {
+    return writer.takeBytes();
+  }
+
+  public void putFact(long hash, FactRecord record) {
+    writer.writeVarint(PUT_FACT).writeLong(hash).writeBytes(record.getBytes());
+  }
+
+  public void deleteFact(long hash) {
+    writer.writeVarint(DELETE_FACT).writeLong(hash);
+  }
+
+  public void addSegment(long segmentId, byte[] encoding) {
+    writer.writeVarint(ADD_SEGMENT).writeLong(segmentId).writeBytes(encoding);
+  }
+
+  /** Has no effect if the segment is referenced when the entry applies. */
+  public void dropSegment(long segmentId) {
+    writer.writeVarint(DROP_SEGMENT).writeLong(segmentId);
+  }
+
+  public void addNotices(NoticeBatch batch) {
+    writer.writeVarint(NOTICES).writeVarint(batch.getLastVersion()).writeBytes(batch.toByteArray());
+  }
+
+  public void subscribe(String name, String prefix) {
+    writeName(SUBSCRIBE, name).writeBytes(ByteString.copyFromUtf8(prefix));
+  }
+
+  public void unsubscribe(String name) {
+    writeName(UNSUBSCRIBE, name);
+  }
+
+  public void advanceCursor(String name, long version) {
+    writeName(ADVANCE_CURSOR, name).writeVarint(version);
+  }
+
+  /** Every fact that a tombstone up to {@code revision} makes stale now has a stale mark. */
+  public void recordSweep(long revision) {
+    writer.writeVarint(SWEEP).writeVarint(revision);
+  }
+
+  private ByteWriter writeName(int operation, String name) {
+    return writer.writeVarint(operation).writeBytes(ByteString.copyFromUtf8(name));
+  }
+
+  /**
+   * Applies an entry that the log stored in {@code logTerm}. Returns false, and changes nothing, if
+   * its leader wrote it in another term or an earlier entry of that leader is missing.
+   */
+  public static boolean apply(byte[] payload, long logTerm, FactStore store) {
+    ByteReader reader = new ByteReader(payload, 0);
+    if (reader.readVarint() != logTerm || !store.advanceOrdinal(logTerm, reader.readVarint())) {
+      return false;
+    }
+    Outbox outbox = store.getOutbox();
+    while (reader.hasRemaining()) {
+      int operation = reader.readInt();
+      switch (operation) {
+        case PUT_FACT -> {
+          long hash = reader.readLong();
+          int length = reader.readInt();
+          store.putFact(hash, payload, reader.skip(length), length);
+        }
+        case DELETE_FACT -> store.deleteFact(reader.readLong());
+        case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
+        case DROP_SEGMENT -> store.getSegments().dropIfUnreferenced(reader.readLong());
+        case NOTICES -> outbox.appendNotices(reader.readVarint(), reader.readBytes());
+        case SUBSCRIBE -> outbox.subscribe(readText(reader), readText(reader));
+        case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader));
+        case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
+        case SWEEP -> store.recordSweep(reader.readVarint());
+        default -> throw new IllegalStateException("unknown shard log operation " + operation);
+      }
+    }
+    return true;
+  }
+
+  private static String readText(ByteReader reader) {
+    return reader.readSlice().toStringUtf8();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
+import dev.factd.protocol.NodeInfo;
+import java.util.Comparator;
+import java.util.List;
+
+/** Computes the first layout, identically on every founding node. */
+final class Genesis {
+  private Genesis() {}
+
+  static ClusterLayout createLayout(NodeConfig config) {
+    List<NodeInfo> nodes =
+        config.initialNodes().stream().sorted(Comparator.comparingInt(NodeInfo::getId)).toList();
+    int replicaCount = Math.min(config.replicaCount(), nodes.size());
+    ClusterLayout.Builder layout = ClusterLayout.newBuilder().setGeneration(1).addAllNodes(nodes);
+    nodes.subList(0, replicaCount).forEach(node -> layout.addVoters(node.getId()));
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      Placement.Builder placement = layout.addShardsBuilder();
+      for (int replica = 0; replica < replicaCount; replica++) {
+        placement.addReplicas(nodes.get((shard + replica) % nodes.size()).getId());
+      }
+    }
+    return layout.build();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.factd.core.node;
+
+import dev.factd.core.shard.ConsumerSession;
+import dev.factd.core.shard.ShardLeader;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.shard.WorkerSession;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's shard replicas, and the streams that their leaders serve. Thread-safe. */
+final class LocalShards {
+  private final Collection<WorkerSession> workerSessions = new CopyOnWriteArrayList<>();
+  private final Collection<ConsumerSession> consumerSessions = new CopyOnWriteArrayList<>();
+
+  // Indexed by shard. Only the node loop replaces the array.
+  private volatile @Nullable ShardReplica[] replicas = new ShardReplica[0];
+
+  Collection<WorkerSession> getWorkerSessions() {
+    return workerSessions;
+  }
+
+  Collection<ConsumerSession> getConsumerSessions() {
+    return consumerSessions;
+  }
+
+  @Nullable ShardReplica getReplica(int shard) {
+    @Nullable ShardReplica[] current = replicas;
+    return shard >= 0 && shard < current.length ? current[shard] : null;
+  }
+
+  List<ShardReplica> getReplicas() {
+    return Arrays.stream(replicas).filter(Objects::nonNull).toList();
+  }
+
+  /** Runs on the node loop. */
+  void setReplica(int shard, @Nullable ShardReplica replica) {
+    @Nullable ShardReplica[] next = Arrays.copyOf(replicas, Math.max(replicas.length, shard + 1));
+    next[shard] = replica;
+    replicas = next;
+  }
+
+  /** Runs {@code action} on the loop of each shard that this node leads. */
+  void runOnLeaders(Consumer<ShardLeader> action) {
+    for (ShardReplica replica : replicas) {
+      if (replica != null) {
+        replica.runAsLeader(action);
+      }
+    }
+  }
+}

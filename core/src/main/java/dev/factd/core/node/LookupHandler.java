@@ -1,0 +1,188 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.shard.ShardHost;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ForwardedLookup;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Slots;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Serves lookups. After a barrier, a current local copy is answered VALID on the caller's executor,
+ * with no lock and no shard leader. Every other answer comes from the shard's leader.
+ */
+final class LookupHandler {
+  private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+  private final ShardHost host;
+  private final EventLoop loop;
+  private final ShardCalls calls;
+  private final Admission barrierAdmission = new Admission("lookups", 1 << 20);
+  private final Admission forwardAdmission = new Admission("lookups of stale facts", 1 << 18);
+
+  LookupHandler(ShardHost host, EventLoop loop, ShardCalls calls) {
+    this.host = host;
+    this.loop = loop;
+    this.calls = calls;
+  }
+
+  void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
+    int count = request.getKeysCount();
+    Consumer<RequestException> refuseAll =
+        error ->
+            sink.accept(
+                createRefusals(
+                    LongStream.range(0, count).map(i -> request.getFirstId() + i), error));
+    try {
+      Requests.checkLimit("the number of keys", count, Limits.MAX_BATCH_COUNT);
+      Requests.checkLimit(
+          "wait_ms", Integer.toUnsignedLong(request.getWaitMs()), Limits.MAX_WAIT_MILLIS);
+      barrierAdmission.acquire(count + 1);
+    } catch (RequestException e) {
+      refuseAll.accept(e);
+      return;
+    }
+    long waitEndNanos = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+    host.getBarrier()
+        .await(
+            () ->
+                executor.execute(
+                    () -> {
+                      barrierAdmission.release(count + 1);
+                      readLocalCopies(request, waitEndNanos, sink);
+                    }),
+            error -> {
+              barrierAdmission.release(count + 1);
+              refuseAll.accept(error);
+            });
+  }
+
+  private void readLocalCopies(
+      LookupRequest request, long waitEndNanos, Consumer<LookupResponse> sink) {
+    LookupResponse.Builder response = LookupResponse.newBuilder();
+    Int2ObjectMap<Forward> forwards = new Int2ObjectArrayMap<>(0);
+    int shardCount = host.getShardCount();
+    int byteCount = 0;
+    for (int index = 0; index < request.getKeysCount(); index++) {
+      long id = request.getFirstId() + index;
+      byte[] key = request.getKeys(index).getBytes(StandardCharsets.UTF_8);
+      int shard = Slots.getShard(key, shardCount);
+      FactStore store = host.getLocalStore(shard);
+      FactRecord record =
+          store == null ? null : store.findCurrent(KeyHash.of(KeyHash.FACT, key), key);
+      if (record != null) {
+        LookupResult result =
+            LookupResult.newBuilder()
+                .setId(id)
+                .setStatus(FactStatus.FACT_STATUS_VALID)
+                .setVersion(record.getVersion())
+                .setValue(record.getValue())
+                .build();
+        response.addResults(result);
+        byteCount += result.getValue().size();
+      } else {
+        try {
+          Requests.checkKey("key", request.getKeys(index));
+          forwardAdmission.acquire(1);
+          forwards
+              .computeIfAbsent(shard, _ -> new Forward(request, waitEndNanos, sink))
+              .ids
+              .add(id);
+        } catch (RequestException e) {
+          response.addResults(createRefusal(id, e));
+        }
+      }
+      if (byteCount > MAX_RESPONSE_BYTES) {
+        sink.accept(response.build());
+        response.clear();
+        byteCount = 0;
+      }
+    }
+    long timeoutNanos =
+        ShardCalls.TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+    for (Int2ObjectMap.Entry<Forward> forward : forwards.int2ObjectEntrySet()) {
+      calls.startCall(forward.getIntKey(), timeoutNanos, forward.getValue());
+    }
+    if (response.getResultsCount() > 0) {
+      sink.accept(response.build());
+    }
+  }
+
+  private static LookupResponse createRefusals(LongStream ids, RequestException error) {
+    LookupResponse.Builder response = LookupResponse.newBuilder();
+    ids.forEach(id -> response.addResults(createRefusal(id, error)));
+    return response.build();
+  }
+
+  private static LookupResult createRefusal(long id, RequestException error) {
+    return LookupResult.newBuilder()
+        .setId(id)
+        .setStatus(FactStatus.FACT_STATUS_REFUSED)
+        .setErrorCode(error.getDetail().getCode())
+        .setMessage(error.getDetail().getMessage())
+        .build();
+  }
+
+  /** The keys of one request that one shard's leader must answer. */
+  private final class Forward implements ShardCalls.Call {
+    final LongLinkedOpenHashSet ids = new LongLinkedOpenHashSet(1);
+    private final LookupRequest request;
+    private final long waitEndNanos;
+    private final Consumer<LookupResponse> sink;
+
+    Forward(LookupRequest request, long waitEndNanos, Consumer<LookupResponse> sink) {
+      this.request = request;
+      this.waitEndNanos = waitEndNanos;
+      this.sink = sink;
+    }
+
+    @Override
+    public ShardRequest.Builder createRequest(long now) {
+      ForwardedLookup.Builder lookup =
+          ForwardedLookup.newBuilder()
+              .setWaitMs((int) Math.max(0, Math.ceilDiv(waitEndNanos - now, 1_000_000)))
+              .setIncludeStaleValue(request.getIncludeStaleValue());
+      ids.forEach(
+          id -> lookup.addIds(id).addKeys(request.getKeys((int) (id - request.getFirstId()))));
+      return ShardRequest.newBuilder().setLookup(lookup);
+    }
+
+    @Override
+    public boolean acceptReply(ShardReply reply) {
+      LookupResponse.Builder response = LookupResponse.newBuilder();
+      for (LookupResult result : reply.getLookup().getResultsList()) {
+        if (ids.remove(result.getId())) {
+          response.addResults(result);
+        }
+      }
+      if (response.getResultsCount() > 0) {
+        forwardAdmission.release(response.getResultsCount());
+        sink.accept(response.build());
+      }
+      return ids.isEmpty();
+    }
+
+    @Override
+    public void fail(RequestException error) {
+      forwardAdmission.release(ids.size());
+      sink.accept(createRefusals(ids.longStream(), error));
+    }
+  }
+}

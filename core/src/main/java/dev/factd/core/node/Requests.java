@@ -1,0 +1,109 @@
+package dev.factd.core.node;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import com.google.protobuf.Message;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.root.Changes;
+import dev.factd.core.table.LongTable;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.WriteRequest;
+import java.util.List;
+
+/** Validates client requests. Every method throws INVALID_ARGUMENT with the cause. */
+final class Requests {
+  private Requests() {}
+
+  static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, message);
+    }
+  }
+
+  static void checkLimit(String subject, long value, long limit) {
+    if (value < 0 || value > limit) {
+      require(false, subject + " is " + Long.toUnsignedString(value) + "; the limit is " + limit);
+    }
+  }
+
+  static void checkKey(String field, String key) {
+    if (key.isEmpty()) {
+      require(false, field + " is empty");
+    }
+    checkPrefix(field, key);
+  }
+
+  static void checkPrefix(String field, String key) {
+    // A UTF-16 code unit takes at most 3 bytes.
+    if (key.length() > Limits.MAX_KEY_BYTES / 3) {
+      String subject = "the byte length of " + field + " " + Ascii.truncate(key, 40, "...");
+      checkLimit(subject, Utf8.encodedLength(key), Limits.MAX_KEY_BYTES);
+    }
+  }
+
+  static void checkCursor(long cursor) {
+    checkLimit("cursor", cursor, LongTable.TAG_LIMIT - 1);
+  }
+
+  static void checkBatch(String field, int count, Message request) {
+    checkLimit("the number of " + field, count, Limits.MAX_BATCH_COUNT);
+    checkLimit("the request size in bytes", request.getSerializedSize(), Limits.MAX_REQUEST_BYTES);
+  }
+
+  static void checkInputs(List<InputKey> inputs) {
+    for (InputKey input : inputs) {
+      checkKey("input key", input.getKey());
+      require(
+          input.getKind() == KeyKind.KEY_KIND_EVIDENCE || input.getKind() == KeyKind.KEY_KIND_FACT,
+          "an input must be evidence or a fact");
+    }
+  }
+
+  static void checkDefinition(Definition definition) {
+    checkKey("fact key", definition.getKey());
+    checkKey("function", definition.getFunction());
+    checkLimit(
+        "the size of parameters in bytes",
+        definition.getParameters().size(),
+        Limits.MAX_PARAMETER_BYTES);
+    checkLimit(
+        "the number of input_hints",
+        definition.getInputHintsCount(),
+        Limits.MAX_DIRECT_INPUT_COUNT);
+    checkInputs(definition.getInputHintsList());
+  }
+
+  static void checkWrite(WriteRequest request) {
+    require(request.getChangesCount() > 0, "changes is empty");
+    require(!request.hasId() || request.getId().getClientId() != 0, "id.client_id is 0");
+    checkBatch("changes", request.getChangesCount(), request);
+    checkBatch("conditions", request.getConditionsCount(), request);
+    request.getConditionsList().forEach(condition -> checkKey("condition key", condition.getKey()));
+    for (Change change : request.getChangesList()) {
+      switch (change.getChangeCase()) {
+        case PUT ->
+            checkLimit(
+                "the size of value in bytes",
+                change.getPut().getValue().size(),
+                Limits.MAX_VALUE_BYTES);
+        case REDEFINE_FACT -> checkDefinition(change.getRedefineFact());
+        case SET_FUNCTION_VERSION ->
+            require(
+                change.getSetFunctionVersion().getVersion() > 0,
+                "a function version must be between 1 and " + Integer.MAX_VALUE);
+        case CHANGE_NOT_SET -> require(false, "a change has no operation");
+        case DELETE_EVIDENCE, INVALIDATE_FACT, DELETE_FACT, SET_HOLD_POLICY -> {}
+      }
+      if (change.hasSetHoldPolicy()) {
+        checkPrefix("prefix", Changes.getKey(change));
+      } else {
+        checkKey("key", Changes.getKey(change));
+      }
+    }
+  }
+}

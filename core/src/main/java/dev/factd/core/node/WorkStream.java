@@ -1,0 +1,133 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Session;
+import dev.factd.core.shard.ShardLeader;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.shard.WorkerSession;
+import dev.factd.protocol.FunctionOffer;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the messages of one worker's stream to this node's shard leaders. */
+final class WorkStream implements Session<WorkRequest> {
+  private static final int MAX_CAPACITY = 1 << 16;
+
+  private final LocalShards shards;
+  private final EventLoop loop;
+  private final Sink<WorkResponse> sink;
+  private final Admission admission = new Admission("bytes of one worker's results", 1L << 30);
+  private @Nullable WorkerSession session;
+  private boolean isClosed;
+
+  WorkStream(LocalShards shards, EventLoop loop, Sink<WorkResponse> sink) {
+    this.shards = shards;
+    this.loop = loop;
+    this.sink = sink;
+  }
+
+  @Override
+  public void receiveRequest(WorkRequest request) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      Requests.require(
+          request.hasHello() == (session == null), "hello must be in the first message only");
+      WorkerSession worker = session != null ? session : openSession(request.getHello());
+      worker.recordMessage(loop.getNanoTime());
+      if (request.hasCapacityPerShard()) {
+        worker.setCapacity(
+            (int) Math.min(MAX_CAPACITY, Integer.toUnsignedLong(request.getCapacityPerShard())));
+        shards.runOnLeaders(leader -> leader.onCapacityChange(worker));
+      }
+      request.getResultsList().forEach(batch -> routeResults(worker, batch));
+      request.getReadsList().forEach(read -> routeRead(worker, read));
+    } catch (RequestException e) {
+      close();
+      sink.fail(e);
+    }
+  }
+
+  private WorkerSession openSession(WorkerHello hello) {
+    Requests.checkBatch("functions", hello.getFunctionsCount(), hello);
+    Requests.checkPrefix("worker_name", hello.getWorkerName());
+    hello.getFunctionsList().forEach(offer -> Requests.checkKey("function", offer.getFunction()));
+    Requests.require(
+        hello.getFunctionsList().stream().map(FunctionOffer::getVersion).allMatch(v -> v > 0),
+        "a function version must be between 1 and " + Integer.MAX_VALUE);
+    WorkerSession worker = new WorkerSession(hello, sink, loop.getNanoTime());
+    session = worker;
+    shards.getWorkerSessions().add(worker);
+    shards.runOnLeaders(leader -> leader.addWorker(worker));
+    return worker;
+  }
+
+  private void routeResults(WorkerSession worker, ResultBatch batch) {
+    long byteCount = 0;
+    for (Result result : batch.getResultsList()) {
+      Requests.require(result.getKind() != ResultKind.UNRECOGNIZED, "a result has an unknown kind");
+      byteCount += result.getValue().size() + 128;
+    }
+    ShardReplica replica = shards.getReplica(batch.getShard());
+    if (replica == null) {
+      refuseResults(batch);
+      return;
+    }
+    long amount = byteCount + 128;
+    admission.acquire(amount);
+    replica.runAsConfirmedLeader(
+        leader -> {
+          admission.release(amount);
+          leader.receiveResults(worker, batch);
+        },
+        _ -> {
+          admission.release(amount);
+          replica.runAsLeader(leader -> leader.discardResults(batch));
+          refuseResults(batch);
+        });
+  }
+
+  private void refuseResults(ResultBatch batch) {
+    OutcomeBatch.Builder outcomes =
+        OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
+    for (Result result : batch.getResultsList()) {
+      outcomes.addCounters(result.getCounter()).addOutcomes(Outcome.OUTCOME_NOT_LEADER);
+      outcomes.addVersions(0);
+    }
+    sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build());
+  }
+
+  private void routeRead(WorkerSession worker, ReadRequest read) {
+    Requests.require(read.getKeysCount() > 0, "a read has no keys");
+    Requests.checkLimit(
+        "the size of a read in bytes", read.getSerializedSize(), Limits.MAX_MESSAGE_BYTES / 2);
+    Requests.checkInputs(read.getKeysList());
+    Runnable refuse = () -> sink.sendResponse(ShardLeader.createReadRefusal(read));
+    ShardReplica replica = shards.getReplica(read.getShard());
+    if (replica == null) {
+      refuse.run();
+    } else {
+      replica.runAsLeader(leader -> leader.receiveRead(worker, read), refuse);
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    WorkerSession worker = session;
+    if (worker != null && shards.getWorkerSessions().remove(worker)) {
+      shards.runOnLeaders(leader -> leader.removeWorker(worker));
+    }
+  }
+}

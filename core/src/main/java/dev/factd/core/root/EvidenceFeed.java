@@ -1,0 +1,183 @@
+package dev.factd.core.root;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.core.wire.Sync;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Collects committed root entries, from the local replica and from other nodes, and releases each
+ * one when it is stable: a majority of the voters has received it, so every later barrier finds it.
+ * Runs on the node loop.
+ */
+final class EvidenceFeed {
+  private static final int MAX_RETAINED_COUNT = 4096;
+  private static final long MAX_RETAINED_BYTES = 32 << 20;
+  private static final long MAX_MESSAGE_BYTES = 4 << 20;
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Applies a stable entry to the root state. */
+  interface Applier {
+    void applyStableEntry(long revision, RootEntry entry);
+  }
+
+  private record Link(long previousRevision, FeedEntry entry, RootEntry decoded) {}
+
+  private static final class Peer {
+    // A voter that restarts answers no barrier before it has caught up, so this never decreases.
+    long receivedRevision;
+    long sentRevision;
+    long sentNanos;
+  }
+
+  private final int nodeId;
+  private final List<Integer> initialVoters;
+  private final RootState state;
+  private final EventLoop loop;
+  private final Applier applier;
+  private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+
+  // Recent entries for peers that lack them. The unstable ones are in both queues.
+  private final ArrayDeque<Link> retained = new ArrayDeque<>();
+  private final ArrayDeque<Link> unstable = new ArrayDeque<>();
+  private long retainedBytes;
+
+  // Invariant: state.table.getRevision() <= receivedRevision.
+  private long receivedRevision;
+  private long knownStableRevision;
+
+  EvidenceFeed(
+      int nodeId, List<Integer> initialVoters, RootState state, EventLoop loop, Applier applier) {
+    this.nodeId = nodeId;
+    this.initialVoters = initialVoters;
+    this.state = state;
+    this.loop = loop;
+    this.applier = applier;
+  }
+
+  List<Integer> getVoters() {
+    return state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList();
+  }
+
+  long getReceivedRevision() {
+    return receivedRevision;
+  }
+
+  List<FeedEntry> copyUnstableEntries() {
+    return unstable.stream().map(Link::entry).toList();
+  }
+
+  /** Adds a committed entry. Every earlier entry must have been received. */
+  void receiveEntry(FeedEntry entry) {
+    if (entry.getRevision() <= receivedRevision) {
+      return;
+    }
+    Link link;
+    try {
+      link = new Link(receivedRevision, entry, RootEntry.parseFrom(entry.getPayload()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
+    }
+    receivedRevision = entry.getRevision();
+    unstable.add(link);
+    retained.add(link);
+    retainedBytes += entry.getPayload().size();
+    while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > MAX_RETAINED_BYTES) {
+      retainedBytes -= retained.remove().entry().getPayload().size();
+    }
+  }
+
+  /** Discards the entries that a snapshot at a newer stable revision contains. */
+  void skipThrough(long revision) {
+    unstable.removeIf(link -> link.entry().getRevision() <= revision);
+    if (revision > receivedRevision) {
+      receivedRevision = revision;
+      retained.clear();
+      retainedBytes = 0;
+    }
+  }
+
+  void learnStableRevision(long revision) {
+    knownStableRevision = Math.max(knownStableRevision, revision);
+  }
+
+  void receiveSync(int senderId, Sync sync) {
+    Peer peer = getPeer(senderId);
+    peer.receivedRevision = Math.max(peer.receivedRevision, sync.getReceivedRevision());
+    learnStableRevision(sync.getStableRevision());
+    if (sync.getBaseRevision() <= receivedRevision) {
+      sync.getEntriesList().forEach(this::receiveEntry);
+    }
+  }
+
+  /** Fills in this node's progress, and the entries that the peer lacks. */
+  void fillSync(int peerId, Sync.Builder sync) {
+    sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
+    Peer peer = getPeer(peerId);
+    if (peer.receivedRevision >= receivedRevision) {
+      return;
+    }
+    long now = loop.getNanoTime();
+    boolean isAwaitingAcknowledgement =
+        peer.sentRevision > peer.receivedRevision && now - peer.sentNanos < RESEND_NANOS;
+    long base = isAwaitingAcknowledgement ? peer.sentRevision : peer.receivedRevision;
+    if (retained.isEmpty() || retained.getFirst().previousRevision() > base) {
+      return; // The peer's own replica must supply older entries.
+    }
+    ArrayDeque<FeedEntry> missing = new ArrayDeque<>();
+    for (Iterator<Link> links = retained.descendingIterator(); links.hasNext(); ) {
+      FeedEntry entry = links.next().entry();
+      if (entry.getRevision() <= base) {
+        break;
+      }
+      missing.addFirst(entry);
+    }
+    sync.setBaseRevision(base);
+    for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
+      FeedEntry entry = missing.remove();
+      sync.addEntries(entry);
+      bytes += entry.getPayload().size();
+      peer.sentRevision = entry.getRevision();
+    }
+    if (!isAwaitingAcknowledgement) {
+      peer.sentNanos = now;
+    }
+  }
+
+  /** Applies the entries that have become stable. */
+  void applyStableEntries() {
+    while (!unstable.isEmpty() && isStable(unstable.getFirst())) {
+      Link link = unstable.remove();
+      applier.applyStableEntry(link.entry().getRevision(), link.decoded());
+    }
+  }
+
+  // A change of voters must be stable among the old and the new voters before any later entry is.
+  private boolean isStable(Link link) {
+    long revision = link.entry().getRevision();
+    return revision <= knownStableRevision
+        || (isReceivedByMajority(getVoters(), revision)
+            && (!state.isLayoutChange(link.decoded())
+                || isReceivedByMajority(link.decoded().getLayout().getVotersList(), revision)));
+  }
+
+  private boolean isReceivedByMajority(List<Integer> voters, long revision) {
+    int count = 0;
+    for (int voter : voters) {
+      if (voter == nodeId || getPeer(voter).receivedRevision >= revision) {
+        count++;
+      }
+    }
+    return 2 * count > voters.size();
+  }
+
+  private Peer getPeer(int peerId) {
+    return peers.computeIfAbsent(peerId, _ -> new Peer());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.factd.core.root;
+
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
+import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/** The storage of an {@link EvidenceTable}, which a snapshot replaces as a whole. */
+final class EvidenceRows {
+  static final int KIND_COUNT = 3;
+
+  // One table per kind: most closure entries name facts and functions, whose tables stay in cache.
+  final RecordTable[] records = new RecordTable[KIND_COUNT];
+
+  // The version times 2, plus 1 for a tombstone.
+  final LongTable[] versions = new LongTable[KIND_COUNT];
+
+  // Pairs of hash and version, oldest first apart from those that came from a snapshot.
+  final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
+  volatile long newestTombstoneRevision;
+
+  EvidenceRows(int... expectedSizes) {
+    for (int kind = 0; kind < KIND_COUNT; kind++) {
+      records[kind] = new RecordTable(expectedSizes[kind]);
+      versions[kind] = new LongTable(expectedSizes[kind]);
+    }
+  }
+
+  void put(long hash, RootRecord record, byte[] encoded) {
+    boolean isTombstone = record.isTombstone(hash);
+    records[KeyHash.getKind(hash)].put(hash, encoded);
+    versions[KeyHash.getKind(hash)].put(hash, record.version() * 2 + (isTombstone ? 1 : 0));
+    if (isTombstone) {
+      tombstones.enqueue(record.version());
+      tombstones.enqueue(hash);
+      newestTombstoneRevision = Math.max(newestTombstoneRevision, record.version());
+    }
+  }
+
+  /** Frees up to {@code limit} tombstones with versions of at most {@code revision}. */
+  void freeTombstones(long revision, int limit) {
+    for (int count = 0; count < limit; count++) {
+      if (tombstones.isEmpty() || tombstones.firstLong() > revision) {
+        return;
+      }
+      long version = tombstones.dequeueLong();
+      long hash = tombstones.dequeueLong();
+      int kind = KeyHash.getKind(hash);
+      if (versions[kind].get(hash) == version * 2 + 1) {
+        versions[kind].remove(hash);
+        records[kind].remove(hash);
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.factd.core.root;
+
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.KeyHash;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of every key that can make a fact stale. It holds stable revisions only, so no reader
+ * can reveal an unstable one. The node loop writes. Any thread may read, and may see part of the
+ * revision after {@link #getRevision}.
+ */
+public final class EvidenceTable {
+  /** How many changes {@link #getRecentChange} retains. */
+  public static final int RECENT_CHANGE_COUNT = 4096;
+
+  private final ByteWriter writer = new ByteWriter();
+  private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
+  private final AtomicLong changeCount = new AtomicLong();
+  private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
+  private volatile long revision;
+  private volatile long droppedThrough;
+
+  public long getRevision() {
+    return revision;
+  }
+
+  /**
+   * Tombstones up to this revision read as absent. A check of anything that predates the sweep at
+   * this revision is void, so read this after the check.
+   */
+  public long getDroppedThrough() {
+    return droppedThrough;
+  }
+
+  public long getNewestTombstoneRevision() {
+    return rows.newestTombstoneRevision;
+  }
+
+  /** Returns the revision that last wrote or deleted the key, or 0. */
+  public long getVersion(long hash) {
+    long stored = rows.versions[KeyHash.getKind(hash)].get(hash);
+    return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
+  }
+
+  public boolean isTombstone(long hash) {
+    return (rows.versions[KeyHash.getKind(hash)].get(hash) & 1) != 0;
+  }
+
+  public @Nullable RootRecord getRecord(long hash) {
+    byte[] bytes = rows.records[KeyHash.getKind(hash)].get(hash);
+    if (bytes == null) {
+      return null;
+    }
+    RootRecord record = RootRecord.decode(bytes);
+    return record.isTombstone(hash) && record.version() <= droppedThrough ? null : record;
+  }
+
+  /** Returns the version that workers must announce, from a function's row. */
+  public static int getFunctionVersion(@Nullable RootRecord record) {
+    return record == null ? 1 : Integer.parseInt(record.value().toStringUtf8());
+  }
+
+  /** Pages through the hashes of one kind; see {@link dev.factd.core.table.LongTable}. */
+  public long collectPage(int kind, long cursor, int count, LongList output) {
+    return rows.records[kind].collectPage(cursor, count, output);
+  }
+
+  public int getRowCount(int kind) {
+    return rows.records[kind].getSize();
+  }
+
+  /** Runs on the node loop. */
+  public int getTombstoneCount() {
+    return rows.tombstones.size() / 2;
+  }
+
+  /** Counts key changes. Every counted change is visible. */
+  public long getChangeCount() {
+    return changeCount.get();
+  }
+
+  /** Returns the hash of a change, unless {@link #RECENT_CHANGE_COUNT} more have begun since. */
+  public long getRecentChange(long changeIndex) {
+    return recentChanges.get((int) (changeIndex % RECENT_CHANGE_COUNT));
+  }
+
+  void put(long hash, RootRecord record) {
+    rows.put(hash, record, record.encode(writer));
+    recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);
+    changeCount.incrementAndGet();
+  }
+
+  void setRevision(long revision) {
+    this.revision = revision;
+  }
+
+  void dropTombstones(long revision) {
+    droppedThrough = Math.max(droppedThrough, revision);
+  }
+
+  EvidenceRows getRows() {
+    return rows;
+  }
+
+  void replaceRows(EvidenceRows replacement) {
+    rows = replacement;
+    changeCount.addAndGet(RECENT_CHANGE_COUNT);
+  }
+}

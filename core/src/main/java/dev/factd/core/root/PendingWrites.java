@@ -1,0 +1,130 @@
+package dev.factd.core.root;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * The writes of this node's clients. Each is sent to the root leader until this node applies it
+ * from the log, which every node receives, so the leader sends no reply. Runs on the node loop.
+ */
+final class PendingWrites {
+  private static final long FIRST_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long UNSENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = 2 * HotKey.MAX_HOLD_NANOS;
+  private static final long MAX_MESSAGE_BYTES = 1 << 20;
+
+  private static final class Write {
+    final WriteRequest request;
+    final long arrivalNanos;
+    final List<CompletableFuture<WriteResponse>> futures = new ArrayList<>(1);
+    boolean wasSent;
+    // A snapshot may have hidden the entry that applied this write.
+    boolean mayBeApplied;
+    long resendNanos;
+
+    Write(WriteRequest request, long arrivalNanos) {
+      this.request = request;
+      this.arrivalNanos = arrivalNanos;
+      this.resendNanos = arrivalNanos;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Predicate<WriteRequests> sender;
+  private final Long2ObjectLinkedOpenHashMap<Write> writes = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<Write> unsent = new ArrayList<>();
+
+  /** {@code sender} returns false if no root leader is known. */
+  PendingWrites(EventLoop loop, Predicate<WriteRequests> sender) {
+    this.loop = loop;
+    this.sender = sender;
+  }
+
+  void addWrite(WriteRequest request, CompletableFuture<WriteResponse> future) {
+    Write write =
+        writes.computeIfAbsent(
+            WriteHistory.identify(request.getId()), _ -> new Write(request, loop.getNanoTime()));
+    write.futures.add(future);
+    queueSend(write);
+  }
+
+  void completeWrite(WriteRequest request, WriteResponse response) {
+    Write write = writes.isEmpty() ? null : writes.remove(WriteHistory.identify(request.getId()));
+    if (write == null) {
+      return;
+    }
+    if (write.mayBeApplied && response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
+      failWrite(write, "the write has left the retry history");
+    } else {
+      write.futures.forEach(future -> future.complete(response));
+    }
+  }
+
+  void onEvidenceReset() {
+    writes.values().forEach(write -> write.mayBeApplied = true);
+  }
+
+  void resendAll() {
+    writes.values().forEach(this::queueSend);
+  }
+
+  void tick(boolean isHealthy) {
+    long now = loop.getNanoTime();
+    for (Write write : List.copyOf(writes.values())) {
+      long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
+      if (now - write.arrivalNanos > timeout) {
+        writes.remove(WriteHistory.identify(write.request.getId()));
+        failWrite(write, "no root leader committed the write in time");
+      } else if (now - write.resendNanos >= 0) {
+        queueSend(write);
+      }
+    }
+  }
+
+  private static void failWrite(Write write, String message) {
+    RequestException error =
+        new RequestException(
+            write.wasSent ? ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN : ErrorCode.ERROR_CODE_UNAVAILABLE,
+            message);
+    write.futures.forEach(future -> future.completeExceptionally(error));
+    write.futures.clear();
+  }
+
+  private void queueSend(Write write) {
+    if (unsent.isEmpty()) {
+      loop.execute(this::sendWrites);
+    }
+    unsent.add(write);
+  }
+
+  private void sendWrites() {
+    long now = loop.getNanoTime();
+    List<Write> queued = unsent.stream().filter(write -> !write.futures.isEmpty()).toList();
+    unsent.clear();
+    for (int start = 0, end = 0; start < queued.size(); start = end) {
+      WriteRequests.Builder message = WriteRequests.newBuilder();
+      for (long bytes = 0; end < queued.size() && bytes < MAX_MESSAGE_BYTES; end++) {
+        message.addRequests(queued.get(end).request);
+        bytes += queued.get(end).request.getSerializedSize();
+      }
+      if (!sender.test(message.build())) {
+        return;
+      }
+      for (Write write : queued.subList(start, end)) {
+        write.wasSent = true;
+        write.resendNanos = now + Math.max(FIRST_RESEND_NANOS, (now - write.arrivalNanos) / 2);
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.factd.core.root;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.WriteRequest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+
+/** Batches writes into root entries. Lives for one term, on the node loop. */
+final class RootLeader {
+  private static final long MAX_ENTRY_BYTES = 4 << 20;
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+  final long term;
+  final WriteCoalescer coalescer;
+  private final ConsensusGroup group;
+  private final EventLoop loop;
+
+  // Writes that are held or in flight. Their origins resend them until they are applied.
+  private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
+  private final RootEntry.Builder entry = RootEntry.newBuilder();
+  private long entryBytes;
+  private long bytesInFlight;
+  private int entriesInFlight;
+  private boolean isFlushQueued;
+
+  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state) {
+    this.term = term;
+    this.group = group;
+    this.loop = loop;
+    this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
+  }
+
+  /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
+  void submitWrite(WriteRequest request) {
+    if (bytesInFlight < MAX_QUEUED_BYTES
+        && queuedIdentities.add(WriteHistory.identify(request.getId()))) {
+      coalescer.submitWrite(request);
+    }
+  }
+
+  void appendEntry(RootEntry next) {
+    byte[] payload = next.toByteArray();
+    entriesInFlight++;
+    bytesInFlight += payload.length;
+    group.append(term, payload);
+  }
+
+  void onEntryCommitted(int payloadBytes) {
+    entriesInFlight--;
+    bytesInFlight -= payloadBytes;
+    queueFlush();
+  }
+
+  void onWriteApplied(WriteRequest request) {
+    queuedIdentities.remove(WriteHistory.identify(request.getId()));
+  }
+
+  private void addWrites(List<LoggedWrite> writes) {
+    for (LoggedWrite write : writes) {
+      entry.addWrites(write);
+      entryBytes += write.getSerializedSize();
+    }
+    if (entryBytes >= MAX_ENTRY_BYTES) {
+      flushEntry();
+    } else {
+      queueFlush();
+    }
+  }
+
+  private void queueFlush() {
+    if (!isFlushQueued && entryBytes > 0 && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+      isFlushQueued = true;
+      loop.execute(
+          () -> {
+            isFlushQueued = false;
+            flushEntry();
+          });
+    }
+  }
+
+  private void flushEntry() {
+    if (entryBytes > 0) {
+      appendEntry(entry.build());
+      entry.clear();
+      entryBytes = 0;
+    }
+  }
+}

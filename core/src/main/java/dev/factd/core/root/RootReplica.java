@@ -1,0 +1,365 @@
+package dev.factd.core.root;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.core.wire.RootSnapshotHeader;
+import dev.factd.core.wire.Sync;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ReplicaStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A node's replica of the root group, with its feed and its barrier. Runs on the node loop. */
+public final class RootReplica implements StateMachine {
+  private final int nodeId;
+  private final ClusterLayout foundingLayout;
+  private final EventLoop loop;
+  private final LeaderDirectory directory;
+  private final BiConsumer<Integer, PeerMessage> sender;
+  private final RootListener listener;
+  private final RootState state = new RootState(new EvidenceTable());
+  private final EvidenceFeed feed;
+  private final Barrier barrier;
+  private final PendingWrites pendingWrites;
+  private @Nullable ConsensusGroup group;
+  private @Nullable RootLeader leader;
+  private Members members;
+  private long appliedIndex;
+  private boolean isCaughtUp;
+  private boolean isAdvanceQueued;
+  private long pushedProgress;
+  private long droppingThrough;
+
+  /**
+   * Creates the replica without opening it.
+   *
+   * @param sender sends a message to any node, including this one
+   * @param votingTerms returns {@link ConsensusGroup#getVotingTerm} for a shard
+   */
+  public RootReplica(
+      int nodeId,
+      long incarnation,
+      ClusterLayout foundingLayout,
+      EventLoop loop,
+      LeaderDirectory directory,
+      BiConsumer<Integer, PeerMessage> sender,
+      IntToLongFunction votingTerms,
+      RootListener listener) {
+    this.nodeId = nodeId;
+    this.foundingLayout = foundingLayout;
+    this.loop = loop;
+    this.directory = directory;
+    this.sender = sender;
+    this.listener = listener;
+    this.members = getMembers(foundingLayout);
+    this.feed =
+        new EvidenceFeed(nodeId, foundingLayout.getVotersList(), state, loop, this::applyStable);
+    Barrier.Host host =
+        new Barrier.Host() {
+          @Override
+          public void sendSync(int peerId, Sync.Builder sync) {
+            RootReplica.this.sendSync(peerId, sync);
+          }
+
+          @Override
+          public boolean isCaughtUp() {
+            return isCaughtUp;
+          }
+
+          @Override
+          public long getVotingTerm(int shard) {
+            return votingTerms.applyAsLong(shard);
+          }
+        };
+    this.barrier = new Barrier(nodeId, incarnation, loop, feed, state.table, host);
+    this.pendingWrites = new PendingWrites(loop, this::sendWrites);
+    directory.addListener(
+        groupId -> {
+          if (groupId == LeaderDirectory.ROOT_GROUP) {
+            pendingWrites.resendAll();
+          }
+        });
+  }
+
+  /** Every node replicates the root group: those that do not vote are learners. */
+  private static Members getMembers(ClusterLayout layout) {
+    List<Integer> voters = layout.getVotersList();
+    return new Members(
+        voters,
+        layout.getNodesList().stream()
+            .map(NodeInfo::getId)
+            .filter(id -> !voters.contains(id))
+            .toList());
+  }
+
+  public void open(Environment environment) {
+    group =
+        environment
+            .getConsensusFactory()
+            .openGroup(
+                LeaderDirectory.ROOT_GROUP, members, foundingLayout.getVoters(0), this, loop);
+  }
+
+  public EvidenceTable getTable() {
+    return state.table;
+  }
+
+  public Barrier getBarrier() {
+    return barrier;
+  }
+
+  public boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  /** Returns the stable layout, or the founding one before the log has any. */
+  public ClusterLayout getLayout() {
+    return state.layout.getGeneration() == 0 ? foundingLayout : state.layout;
+  }
+
+  public @Nullable Leadership getLeadership() {
+    return leader == null
+        ? null
+        : Leadership.newBuilder().setTerm(leader.term).addAllVoters(members.voters()).build();
+  }
+
+  /** Completes {@code future} when the write is stable. {@code request} must have an id. */
+  public void submitWrite(WriteRequest request, CompletableFuture<WriteResponse> future) {
+    WriteResponse earlier = state.history.findResult(request.getId());
+    if (earlier != null) {
+      future.complete(earlier);
+    } else {
+      pendingWrites.addWrite(request, future);
+    }
+  }
+
+  private boolean sendWrites(WriteRequests writes) {
+    int leaderId = directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
+    if (leaderId == LeaderDirectory.NO_LEADER || !barrier.isHealthy()) {
+      return false;
+    }
+    sender.accept(leaderId, PeerMessage.newBuilder().setWrites(writes).build());
+    return true;
+  }
+
+  public void receiveWrites(WriteRequests writes) {
+    if (leader != null) {
+      writes.getRequestsList().forEach(leader::submitWrite);
+    }
+  }
+
+  public void receiveRepairReport(RepairReport report) {
+    if (leader != null) {
+      leader.coalescer.recordReport(report);
+    }
+  }
+
+  public void receiveSync(int senderId, Sync sync) {
+    feed.receiveSync(senderId, sync);
+    if (sync.getIsReply()) {
+      barrier.recordReply(senderId, sync);
+    } else if (sync.getRound() > 0 || sync.getEntriesCount() > 0) {
+      sendSync(senderId, barrier.createReply(sync));
+    }
+    advance();
+  }
+
+  public void learnStableRevision(long revision) {
+    feed.learnStableRevision(revision);
+    advance();
+  }
+
+  private void sendSync(int peerId, Sync.Builder sync) {
+    feed.fillSync(peerId, sync);
+    sender.accept(peerId, PeerMessage.newBuilder().setSync(sync).build());
+  }
+
+  private void advance() {
+    pushEntries();
+    feed.applyStableEntries();
+    barrier.advance();
+    pushEntries();
+  }
+
+  /** The leader tells every node of new entries and of their stability, without being asked. */
+  private void pushEntries() {
+    long progress = feed.getReceivedRevision() + state.table.getRevision();
+    if (leader != null && progress != pushedProgress) {
+      pushedProgress = progress;
+      for (NodeInfo node : getLayout().getNodesList()) {
+        if (node.getId() != nodeId) {
+          sendSync(node.getId(), Sync.newBuilder());
+        }
+      }
+    }
+  }
+
+  private void applyStable(long revision, RootEntry entry) {
+    boolean isLayoutChange = state.isLayoutChange(entry);
+    RootState.Applied applied = state.applyEntry(revision, entry);
+    listener.onRevision(revision, applied.changedHashes());
+    if (isLayoutChange) {
+      barrier.restartForNewVoters();
+      listener.onLayoutChange(state.layout);
+    }
+    for (int index = 0; index < entry.getWritesCount(); index++) {
+      WriteRequest request = entry.getWrites(index).getRequest();
+      pendingWrites.completeWrite(request, applied.responses().get(index));
+      if (leader != null) {
+        leader.onWriteApplied(request);
+      }
+    }
+  }
+
+  public void tick() {
+    barrier.tick();
+    pendingWrites.tick(barrier.isHealthy());
+    state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
+    RootLeader current = leader;
+    if (current == null) {
+      return;
+    }
+    PublicationSchedule schedule = current.coalescer.tick();
+    if (schedule.getRemainingNanosCount() > 0) {
+      PeerMessage message = PeerMessage.newBuilder().setPublicationSchedule(schedule).build();
+      getLayout().getNodesList().forEach(node -> sender.accept(node.getId(), message));
+    }
+    long sweptRevision = findSweptRevision();
+    if (sweptRevision > droppingThrough) {
+      droppingThrough = sweptRevision;
+      current.appendEntry(RootEntry.newBuilder().setDropTombstonesThrough(sweptRevision).build());
+    }
+  }
+
+  /** Returns the revision through which every shard has logged a sweep. */
+  private long findSweptRevision() {
+    long revision = Long.MAX_VALUE;
+    for (int shard = 0; shard < getLayout().getShardsCount(); shard++) {
+      Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
+      revision = Math.min(revision, leadership == null ? 0 : leadership.getSweptRevision());
+    }
+    return revision;
+  }
+
+  public void fillStatus(NodeStatus.Builder status) {
+    status
+        .setRoot(describeReplica(Objects.requireNonNull(group), leader != null, appliedIndex))
+        .setTombstoneCount(state.table.getTombstoneCount());
+    if (leader != null) {
+      leader.coalescer.fillStatus(status);
+    }
+  }
+
+  /** Describes a replica of any group. */
+  public static ReplicaStatus describeReplica(
+      ConsensusGroup group, boolean isLeader, long appliedIndex) {
+    long term = group.getVotingTerm();
+    return ReplicaStatus.newBuilder()
+        .setIsLeader(isLeader)
+        .setTerm(term == ConsensusGroup.RECOVERING ? 0 : term)
+        .setAppliedIndex(appliedIndex)
+        .setIsRecovering(term == ConsensusGroup.RECOVERING)
+        .setRecoveryDetail(group.describeRecovery())
+        .build();
+  }
+
+  @Override
+  public void applyEntry(long logIndex, long term, byte[] payload) {
+    appliedIndex = logIndex;
+    feed.receiveEntry(
+        FeedEntry.newBuilder()
+            .setRevision(logIndex)
+            .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+            .build());
+    if (leader != null && leader.term == term) {
+      leader.onEntryCommitted(payload.length);
+    }
+    if (!isAdvanceQueued) {
+      isAdvanceQueued = true;
+      loop.execute(
+          () -> {
+            isAdvanceQueued = false;
+            advance();
+          });
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leader = new RootLeader(term, Objects.requireNonNull(group), loop, state);
+    droppingThrough = state.table.getDroppedThrough();
+    if (state.layout.getGeneration() == 0) {
+      leader.appendEntry(RootEntry.newBuilder().setLayout(foundingLayout).build());
+    }
+    listener.announceLeadership();
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leader = null;
+    listener.announceLeadership();
+  }
+
+  @Override
+  public void onMembersChange(Members members) {
+    this.members = members;
+  }
+
+  @Override
+  public void onCaughtUp() {
+    isCaughtUp = true;
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return new RootSnapshot(state, feed.copyUnstableEntries());
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    RootSnapshot.Contents contents = RootSnapshot.read(input);
+    return () -> installSnapshot(contents);
+  }
+
+  private void installSnapshot(RootSnapshot.Contents contents) {
+    RootSnapshotHeader header = contents.header();
+    // Other nodes may have supplied entries past the snapshot.
+    if (header.getRevision() > state.table.getRevision()) {
+      state.table.dropTombstones(header.getDroppedThrough());
+      state.table.replaceRows(contents.rows());
+      state.table.setRevision(header.getRevision());
+      state.history = contents.history();
+      state.layout = header.getLayout();
+      state.holdPolicies.clear();
+      state.holdPolicies.putAll(header.getHoldPoliciesMap());
+      feed.skipThrough(header.getRevision());
+      barrier.restartForNewVoters();
+      pendingWrites.onEvidenceReset();
+      listener.onLayoutChange(getLayout());
+      listener.onEvidenceReset();
+    }
+    contents.unstableEntries().forEach(feed::receiveEntry);
+    advance();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.factd.core.root;
+
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.table.RecordTable;
+import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.RootSnapshotHeader;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The stable root state, and the committed entries after it that are not yet stable. */
+final class RootSnapshot implements StateMachine.Snapshot {
+  /** A decoded snapshot. */
+  record Contents(
+      RootSnapshotHeader header,
+      WriteHistory history,
+      EvidenceRows rows,
+      List<FeedEntry> unstableEntries) {}
+
+  private final RootSnapshotHeader header;
+  private final WriteHistory history;
+  private final List<RecordTable.Snapshot> tables;
+  private final List<FeedEntry> unstableEntries;
+
+  RootSnapshot(RootState state, List<FeedEntry> unstableEntries) {
+    this.header =
+        RootSnapshotHeader.newBuilder()
+            .setRevision(state.table.getRevision())
+            .setDroppedThrough(state.table.getDroppedThrough())
+            .setLayout(state.layout)
+            .putAllHoldPolicies(state.holdPolicies)
+            .build();
+    this.history = state.history.copyForSnapshot();
+    this.tables =
+        Arrays.stream(state.table.getRows().records).map(RecordTable::captureSnapshot).toList();
+    this.unstableEntries = unstableEntries;
+  }
+
+  @Override
+  public void writeTo(OutputStream stream) throws IOException {
+    DataOutputStream output = new DataOutputStream(stream);
+    header.writeDelimitedTo(output);
+    history.writeTo(output);
+    for (RecordTable.Snapshot table : tables) {
+      output.writeInt(table.getRecordCount());
+    }
+    for (RecordTable.Snapshot table : tables) {
+      table.writeTo(output);
+    }
+    output.writeInt(unstableEntries.size());
+    for (FeedEntry entry : unstableEntries) {
+      entry.writeDelimitedTo(output);
+    }
+  }
+
+  @Override
+  public void close() {
+    tables.forEach(RecordTable.Snapshot::close);
+  }
+
+  static Contents read(InputStream stream) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    RootSnapshotHeader header = RootSnapshotHeader.parseDelimitedFrom(input);
+    WriteHistory history = WriteHistory.readFrom(input);
+    EvidenceRows rows = new EvidenceRows(input.readInt(), input.readInt(), input.readInt());
+    for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
+      RecordTable.readRecords(
+          input, (hash, bytes) -> rows.put(hash, RootRecord.decode(bytes), bytes));
+    }
+    List<FeedEntry> unstableEntries = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      unstableEntries.add(FeedEntry.parseDelimitedFrom(input));
+    }
+    return new Contents(header, history, rows, unstableEntries);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.factd.core.root;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies stable root entries, identically on every node. Runs on the node loop. */
+final class RootState {
+  /** The effects of one entry. {@code responses} is parallel to its writes. */
+  record Applied(long[] changedHashes, List<WriteResponse> responses) {}
+
+  final EvidenceTable table;
+  final Map<String, Integer> holdPolicies = new TreeMap<>();
+  WriteHistory history = new WriteHistory();
+  ClusterLayout layout = ClusterLayout.getDefaultInstance();
+
+  RootState(EvidenceTable table) {
+    this.table = table;
+  }
+
+  /** Whether applying {@code entry} next would replace the layout. */
+  boolean isLayoutChange(RootEntry entry) {
+    return entry.getLayout().getGeneration() == layout.getGeneration() + 1;
+  }
+
+  Applied applyEntry(long revision, RootEntry entry) {
+    LongArrayList changedHashes = new LongArrayList();
+    List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
+    for (LoggedWrite write : entry.getWritesList()) {
+      WriteResponse response = history.findResult(write.getRequest().getId());
+      responses.add(response != null ? response : applyWrite(revision, write, changedHashes));
+    }
+    if (isLayoutChange(entry)) {
+      layout = entry.getLayout();
+    }
+    table.dropTombstones(entry.getDropTombstonesThrough());
+    table.setRevision(revision);
+    return new Applied(changedHashes.toLongArray(), responses);
+  }
+
+  private WriteResponse applyWrite(long revision, LoggedWrite write, LongArrayList changedHashes) {
+    WriteRequest request = write.getRequest();
+    WriteId id = request.getId();
+    WriteResponse.Builder response =
+        WriteResponse.newBuilder().setRevision(revision).setHeldMs(write.getHeldMs());
+    if (history.isExpired(id)) {
+      return response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED).build();
+    }
+    long[] hashes = request.getChangesList().stream().mapToLong(Changes::getHash).toArray();
+    checkWrite(request, hashes, response);
+    if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      for (int index = 0; index < hashes.length; index++) {
+        long hash = hashes[index];
+        if (!history.claimKey(id, hash, revision)) {
+          continue;
+        }
+        RootRecord previous = table.getRecord(hash);
+        RootRecord next = applyChange(revision, request.getChanges(index), previous);
+        if (next != null) {
+          table.put(hash, next);
+          if (previous == null || previous.version() != revision) {
+            changedHashes.add(hash);
+          }
+        }
+      }
+    }
+    history.addResult(id, revision, response.getOutcome(), response.getFailedIndex());
+    return response.build();
+  }
+
+  private void checkWrite(WriteRequest request, long[] hashes, WriteResponse.Builder response) {
+    for (int index = 0; index < request.getConditionsCount(); index++) {
+      Condition condition = request.getConditions(index);
+      RootRecord record = table.getRecord(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+      long version = record == null || record.isDeleted() ? 0 : record.version();
+      if (version != condition.getVersion()) {
+        response.setOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED).setFailedIndex(index);
+        return;
+      }
+    }
+    for (int index = 0; index < hashes.length; index++) {
+      RootRecord record = table.getRecord(hashes[index]);
+      if (record != null
+          && !record.key().toStringUtf8().equals(Changes.getKey(request.getChanges(index)))) {
+        response.setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION).setFailedIndex(index);
+        return;
+      }
+    }
+    response.setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED);
+  }
+
+  /** Returns the key's new row, or null if it stays as it is. */
+  private @Nullable RootRecord applyChange(
+      long revision, Change change, @Nullable RootRecord previous) {
+    ByteString key = ByteString.copyFromUtf8(Changes.getKey(change));
+    RootRecord live = previous == null || previous.isDeleted() ? null : previous;
+    RootRecord tombstone = new RootRecord(key, revision, revision, true, ByteString.EMPTY);
+    return switch (change.getChangeCase()) {
+      case PUT -> {
+        ByteString value = change.getPut().getValue();
+        long valueVersion =
+            live != null && live.value().equals(value) ? live.valueVersion() : revision;
+        yield new RootRecord(key, revision, valueVersion, false, value);
+      }
+      case DELETE_EVIDENCE -> live == null ? null : tombstone;
+      case DELETE_FACT -> tombstone;
+      case REDEFINE_FACT ->
+          new RootRecord(key, revision, revision, false, change.getRedefineFact().toByteString());
+      case INVALIDATE_FACT ->
+          previous == null
+              ? new RootRecord(key, revision, 0, false, ByteString.EMPTY)
+              : new RootRecord(
+                  key, revision, previous.valueVersion(), previous.isDeleted(), previous.value());
+      case SET_FUNCTION_VERSION -> {
+        int version = change.getSetFunctionVersion().getVersion();
+        ByteString text = ByteString.copyFromUtf8(Integer.toString(version));
+        yield version == EvidenceTable.getFunctionVersion(previous)
+            ? null
+            : new RootRecord(key, revision, revision, false, text);
+      }
+      case SET_HOLD_POLICY -> {
+        HoldPolicy policy = change.getSetHoldPolicy();
+        if (policy.hasMaxHoldMs()) {
+          holdPolicies.put(policy.getPrefix(), policy.getMaxHoldMs());
+        } else {
+          holdPolicies.remove(policy.getPrefix());
+        }
+        yield null;
+      }
+      case CHANGE_NOT_SET -> null;
+    };
+  }
+}

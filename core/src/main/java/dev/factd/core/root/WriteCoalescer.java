@@ -1,0 +1,210 @@
+package dev.factd.core.root;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CauseProgress;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.WriteRequest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Holds writes to keys whose repairs are running, unacknowledged and invisible, so that the repairs
+ * can finish. Lives for one term of the root leader, on the node loop.
+ */
+final class WriteCoalescer {
+  private static final long MAX_GROUP_BYTES = 8 << 20;
+  private static final long MAX_HELD_BYTES = 64 << 20;
+
+  private record HeldWrite(long order, long arrivalNanos, WriteRequest request) {}
+
+  /** Held writes that transitively share keys. They are published as one revision. */
+  private static final class Group {
+    final List<HeldWrite> writes = new ArrayList<>();
+    final LongList keys = new LongArrayList();
+    long bytes;
+    long arrivalNanos;
+    long deadlineNanos;
+  }
+
+  private final EventLoop loop;
+  private final Map<String, Integer> holdPolicies;
+  private final Consumer<List<LoggedWrite>> publisher;
+  private final Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Group> groupsByKey =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<Group> groups = new LinkedHashSet<>();
+  private long heldBytes;
+  private long arrivalCount;
+  private long totalHeldCount;
+  private long totalHeldMillis;
+
+  WriteCoalescer(
+      EventLoop loop, Map<String, Integer> holdPolicies, Consumer<List<LoggedWrite>> publisher) {
+    this.loop = loop;
+    this.holdPolicies = holdPolicies;
+    this.publisher = publisher;
+  }
+
+  void submitWrite(WriteRequest request) {
+    long now = loop.getNanoTime();
+    Group group = new Group();
+    group.writes.add(new HeldWrite(arrivalCount++, now, request));
+    group.bytes = request.getSerializedSize();
+    group.arrivalNanos = now;
+    heldBytes += group.bytes;
+    long[] keys = hotKeys.isEmpty() && groups.isEmpty() ? new long[0] : getKeys(request);
+    boolean mustWait = false;
+    for (long key : keys) {
+      HotKey hotKey = hotKeys.get(key);
+      mustWait |= groupsByKey.containsKey(key) || (hotKey != null && !hotKey.isQuiet(now));
+    }
+    group.deadlineNanos = now + (mustWait ? getMaxHoldNanos(request) : 0);
+    for (long key : keys) {
+      Group other = groupsByKey.get(key);
+      if (other == null) {
+        group.keys.add(key);
+        groupsByKey.put(key, group);
+      } else if (other != group) {
+        group = mergeGroups(group, other);
+      }
+    }
+    groups.add(group);
+    if (now - group.deadlineNanos >= 0
+        || group.bytes > MAX_GROUP_BYTES
+        || heldBytes > MAX_HELD_BYTES) {
+      publishGroup(group, now);
+    }
+  }
+
+  void recordReport(RepairReport report) {
+    long now = loop.getNanoTime();
+    for (CauseProgress progress : report.getCausesList()) {
+      if (progress.getIsRunning() || hotKeys.containsKey(progress.getKeyHash())) {
+        hotKeys
+            .computeIfAbsent(progress.getKeyHash(), _ -> new HotKey(now))
+            .recordProgress(progress, now);
+      }
+    }
+  }
+
+  /** Publishes the groups that are due, and returns the publication times that have changed. */
+  PublicationSchedule tick() {
+    long now = loop.getNanoTime();
+    PublicationSchedule.Builder schedule = PublicationSchedule.newBuilder();
+    for (Group group : List.copyOf(groups)) {
+      long due = getDueNanos(group, now);
+      if (now - due >= 0) {
+        publishGroup(group, now);
+        continue;
+      }
+      for (long key : group.keys) {
+        HotKey hotKey = hotKeys.get(key);
+        if (hotKey != null && hotKey.announcedNanos != due) {
+          hotKey.announcedNanos = due;
+          schedule.putRemainingNanos(key, due - now);
+        }
+      }
+    }
+    hotKeys.values().removeIf(hotKey -> !hotKey.isRepairRunning(now) && hotKey.isQuiet(now));
+    return schedule.build();
+  }
+
+  void fillStatus(NodeStatus.Builder status) {
+    status
+        .setHeldWriteCount(groups.stream().mapToInt(group -> group.writes.size()).sum())
+        .setTotalHeldWriteCount(totalHeldCount)
+        .setTotalHeldMs(totalHeldMillis);
+  }
+
+  private long getDueNanos(Group group, long now) {
+    long remaining = 0;
+    for (long key : group.keys) {
+      HotKey hotKey = hotKeys.get(key);
+      if (hotKey != null) {
+        remaining = Math.max(remaining, hotKey.getDueNanos(group.arrivalNanos, now) - now);
+      }
+    }
+    return now + Math.min(remaining, group.deadlineNanos - now);
+  }
+
+  private static long[] getKeys(WriteRequest request) {
+    return LongStream.concat(
+            request.getChangesList().stream().mapToLong(Changes::getHash),
+            request.getConditionsList().stream()
+                .map(Condition::getKey)
+                .mapToLong(key -> KeyHash.of(KeyHash.EVIDENCE, key)))
+        .toArray();
+  }
+
+  private long getMaxHoldNanos(WriteRequest request) {
+    long millis = TimeUnit.NANOSECONDS.toMillis(HotKey.MAX_HOLD_NANOS);
+    if (request.hasMaxHoldMs()) {
+      millis = Math.min(millis, Integer.toUnsignedLong(request.getMaxHoldMs()));
+    }
+    for (Change change : request.getChangesList()) {
+      Integer limit = null;
+      // The policies are sorted, so the last matching prefix is the longest.
+      for (Map.Entry<String, Integer> policy : holdPolicies.entrySet()) {
+        if (Changes.getKey(change).startsWith(policy.getKey())) {
+          limit = policy.getValue();
+        }
+      }
+      if (limit != null) {
+        millis = Math.min(millis, Integer.toUnsignedLong(limit));
+      }
+    }
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  private Group mergeGroups(Group first, Group second) {
+    boolean isFirstLarger = first.bytes > second.bytes;
+    Group target = isFirstLarger ? first : second;
+    Group source = isFirstLarger ? second : first;
+    groups.remove(source);
+    target.writes.addAll(source.writes);
+    target.keys.addAll(source.keys);
+    source.keys.forEach(key -> groupsByKey.put(key, target));
+    target.bytes += source.bytes;
+    target.arrivalNanos += Math.min(0, source.arrivalNanos - target.arrivalNanos);
+    target.deadlineNanos += Math.min(0, source.deadlineNanos - target.deadlineNanos);
+    return target;
+  }
+
+  private void publishGroup(Group group, long now) {
+    groups.remove(group);
+    heldBytes -= group.bytes;
+    for (long key : group.keys) {
+      groupsByKey.remove(key);
+      HotKey hotKey = hotKeys.get(key);
+      if (hotKey != null) {
+        hotKey.recordPublication(now);
+      }
+    }
+    group.writes.sort(Comparator.comparingLong(HeldWrite::order));
+    List<LoggedWrite> writes = new ArrayList<>(group.writes.size());
+    for (HeldWrite write : group.writes) {
+      int heldMillis = (int) TimeUnit.NANOSECONDS.toMillis(now - write.arrivalNanos());
+      totalHeldCount += Math.min(1, heldMillis);
+      totalHeldMillis += heldMillis;
+      writes.add(
+          LoggedWrite.newBuilder().setRequest(write.request()).setHeldMs(heldMillis).build());
+    }
+    publisher.accept(writes);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.factd.core.root;
+
+import com.google.common.hash.Hashing;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of recent writes, so that a retry is applied once, and never over a later write of
+ * its client. It is replicated state. Runs on the node loop.
+ */
+final class WriteHistory {
+  private static final int CAPACITY = 1 << 20;
+  private static final int OUTCOME_BITS = 8;
+
+  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
+
+  // A ring of triples: identity, revision, and a result or a client's sequence number.
+  private long[] ring = new long[3 * 16];
+  private long addedCount;
+  private long evictedThrough;
+
+  WriteHistory() {
+    offsets.defaultReturnValue(-1);
+  }
+
+  /** Identifies a write in this history and in the queues before it. */
+  static long identify(WriteId id) {
+    return combine(id.getClientId(), id.getSequence());
+  }
+
+  @Nullable WriteResponse findResult(WriteId id) {
+    int offset = offsets.get(identify(id));
+    if (offset < 0) {
+      return null;
+    }
+    return WriteResponse.newBuilder()
+        .setRevision(ring[offset + 1])
+        .setOutcomeValue((int) ring[offset + 2] & ((1 << OUTCOME_BITS) - 1))
+        .setFailedIndex((int) (ring[offset + 2] >>> OUTCOME_BITS))
+        .build();
+  }
+
+  /** Whether an earlier attempt of this write may have left the history. */
+  boolean isExpired(WriteId id) {
+    return id.getBaseRevision() < evictedThrough;
+  }
+
+  void addResult(WriteId id, long revision, WriteOutcome outcome, int failedIndex) {
+    add(identify(id), revision, (long) failedIndex << OUTCOME_BITS | outcome.getNumber());
+  }
+
+  /** Returns false if a later write of the same client has changed the key. */
+  boolean claimKey(WriteId id, long keyHash, long revision) {
+    long identity = combine(~id.getClientId(), keyHash);
+    int offset = offsets.get(identity);
+    if (offset >= 0 && ring[offset + 2] > id.getSequence()) {
+      return false;
+    }
+    if (id.getOverlapsEarlierWrite()) {
+      add(identity, revision, id.getSequence());
+    }
+    return true;
+  }
+
+  private void add(long identity, long revision, long detail) {
+    int offset = 3 * (int) (addedCount++ % CAPACITY);
+    if (offset == ring.length) {
+      ring = Arrays.copyOf(ring, 2 * ring.length);
+    } else if (addedCount > CAPACITY) {
+      offsets.remove(ring[offset], offset);
+      evictedThrough = ring[offset + 1];
+    }
+    ring[offset] = identity;
+    ring[offset + 1] = revision;
+    ring[offset + 2] = detail;
+    offsets.put(identity, offset);
+  }
+
+  private static long combine(long first, long second) {
+    return Hashing.murmur3_128().newHasher().putLong(first).putLong(second).hash().asLong();
+  }
+
+  /** Returns a copy that supports only {@link #writeTo}. */
+  WriteHistory copyForSnapshot() {
+    WriteHistory copy = new WriteHistory();
+    copy.ring = ring.clone();
+    copy.addedCount = addedCount;
+    copy.evictedThrough = evictedThrough;
+    return copy;
+  }
+
+  void writeTo(DataOutputStream output) throws IOException {
+    int count = (int) Math.min(addedCount, CAPACITY);
+    output.writeLong(evictedThrough);
+    output.writeInt(count);
+    for (long index = addedCount - count; index < addedCount; index++) {
+      for (int field = 0; field < 3; field++) {
+        output.writeLong(ring[3 * (int) (index % CAPACITY) + field]);
+      }
+    }
+  }
+
+  static WriteHistory readFrom(DataInputStream input) throws IOException {
+    WriteHistory history = new WriteHistory();
+    history.evictedThrough = input.readLong();
+    for (int count = input.readInt(); count > 0; count--) {
+      history.add(input.readLong(), input.readLong(), input.readLong());
+    }
+    return history;
+  }
+}

@@ -1,0 +1,243 @@
+package dev.factd.core.shard;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WorkResponse;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the results of workers against their fencing tokens, and writes commits. */
+final class Committer {
+  // A larger closure becomes a segment, which dependents refer to instead of copying it.
+  private static final int MAX_INLINE_CLOSURE_SIZE = 40;
+  private static final int MAX_FAILURE_LENGTH = 2000;
+  private static final long MAX_COMPUTE_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  private final ShardLeader leader;
+  private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
+  private long commitCount;
+  private long cutoffCount;
+
+  Committer(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  /** Call only after a barrier and a leadership check that started after the batch arrived. */
+  void receiveResults(WorkerSession session, ResultBatch batch) {
+    OutcomeBatch.Builder outcomes =
+        OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
+    for (Result result : batch.getResultsList()) {
+      long now = leader.loop.getNanoTime();
+      ActiveLease lease = leader.leases.findLive(batch.getTerm(), result.getCounter(), now);
+      long version = leader.log.getNextVersion();
+      Outcome outcome;
+      if (lease != null && lease.task.hash == result.getFactId()) {
+        outcome = applyResult(lease, result);
+      } else {
+        FactRecord record = leader.log.getLatest(result.getFactId());
+        outcome = judgeLateResult(batch.getTerm(), result, record);
+        version = record == null ? 0 : record.getVersion();
+      }
+      boolean isAccepted = outcome == Outcome.OUTCOME_ACCEPTED;
+      if (!isAccepted) {
+        rejectionCounts.merge(outcome, 1L, Long::sum);
+      }
+      outcomes
+          .addCounters(result.getCounter())
+          .addOutcomes(outcome)
+          .addVersions(isAccepted && isCommit(result) ? version : 0);
+    }
+    leader.log.afterApplied(
+        () -> session.sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build()),
+        () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
+  }
+
+  private static boolean isCommit(Result result) {
+    return result.getKind() == ResultKind.RESULT_KIND_COMMIT;
+  }
+
+  private static WorkResponse withUnknownCommits(OutcomeBatch.Builder outcomes) {
+    for (int index = 0; index < outcomes.getVersionsCount(); index++) {
+      if (outcomes.getVersions(index) != 0) {
+        outcomes.setOutcomes(index, Outcome.OUTCOME_UNKNOWN).setVersions(index, 0);
+      }
+    }
+    return WorkResponse.newBuilder().addOutcomes(outcomes).build();
+  }
+
+  /** Answers a result whose lease has ended. A retried commit gets the first one's answer. */
+  private Outcome judgeLateResult(long term, Result result, @Nullable FactRecord record) {
+    Outcome cause = leader.leases.findEndCause(term, result.getCounter());
+    if (cause != null || !isCommit(result)) {
+      return Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+    }
+    // Without a committed record, the fact may have been deleted after the first attempt.
+    int order = 1;
+    if (record != null && record.isCommitted()) {
+      order =
+          record.getTokenTerm() != term
+              ? Long.compare(record.getTokenTerm(), term)
+              : Long.compare(record.getTokenCounter(), result.getCounter());
+    }
+    if (order == 0) {
+      return Outcome.OUTCOME_ACCEPTED;
+    }
+    return order > 0 && result.getIsRetry()
+        ? Outcome.OUTCOME_UNKNOWN
+        : Outcome.OUTCOME_TOKEN_SUPERSEDED;
+  }
+
+  private Outcome applyResult(ActiveLease lease, Result result) {
+    Computation computation = lease.computation.withoutInputs(result.getUnreadIndexesList());
+    switch (result.getKind()) {
+      case RESULT_KIND_COMMIT -> {
+        return commitResult(lease, computation, result);
+      }
+      case RESULT_KIND_FAIL -> {
+        String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
+        failLease(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      }
+      case RESULT_KIND_RELEASE -> leader.leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      case RESULT_KIND_RENEW, UNRECOGNIZED -> {}
+    }
+    return Outcome.OUTCOME_ACCEPTED;
+  }
+
+  /** Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. */
+  void failLease(ActiveLease lease, Computation computation, String message, Outcome cause) {
+    Task task = lease.task;
+    if (lease.isSuperseded) {
+      leader.leases.release(lease, cause);
+      return;
+    }
+    leader.leases.end(lease, cause);
+    task.hints = computation.getInputRefs();
+    Task.Attempt attempt = leader.tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
+    leader.tasks.setFailure(task, message);
+    leader.tasks.backOff(task, ++attempt.count);
+  }
+
+  private Outcome commitResult(ActiveLease lease, Computation computation, Result result) {
+    Task task = lease.task;
+    if (result.getValue().size() > Limits.MAX_VALUE_BYTES) {
+      String message =
+          "the value has %d bytes; the limit is %d"
+              .formatted(result.getValue().size(), Limits.MAX_VALUE_BYTES);
+      failLease(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
+      return Outcome.OUTCOME_LIMIT_EXCEEDED;
+    }
+    long computeNanos = 1000 * Math.clamp(result.getComputeMicros(), 0, MAX_COMPUTE_MICROS);
+    task.function.recordComputeTime(computeNanos);
+    FactRecord stored = Objects.requireNonNull(leader.log.getLatest(task.hash));
+    if (leader.store.isCurrent(stored)) {
+      leader.leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
+      leader.tasks.remove(task);
+      return Outcome.OUTCOME_FACT_CURRENT;
+    }
+    if (lease.isSuperseded
+        || !writeCommit(task, stored, computation, result.getValue(), lease.counter)) {
+      task.hints = computation.getInputRefs();
+      if (++task.supersededCount > 1) {
+        task.lane.requiredNanos =
+            Math.max(task.lane.requiredNanos, computeNanos * Math.min(task.supersededCount, 4));
+      }
+      leader.leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+      return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+    }
+    leader.leases.end(lease, null);
+    leader.tasks.remove(task);
+    return Outcome.OUTCOME_ACCEPTED;
+  }
+
+  /** Early cutoff: commits the stored value with new input versions, and no worker runs. */
+  void recommit(Task task, FactRecord stored, Computation computation) {
+    if (writeCommit(task, stored, computation, stored.getValue(), leader.leases.takeCounter())) {
+      cutoffCount++;
+      leader.tasks.remove(task);
+    } else {
+      leader.tasks.enqueue(task, true);
+    }
+  }
+
+  /** Validates the closure and, in the same step, marks the fact pending. */
+  private boolean writeCommit(
+      Task task, FactRecord stored, Computation computation, ByteString value, long counter) {
+    long revision = leader.evidence.getRevision();
+    ClosureBuilder builder = leader.closureBuilder;
+    computation.addTo(builder);
+    boolean isWide = builder.getSize() > MAX_INLINE_CLOSURE_SIZE;
+    byte[] encoding = builder.takeBytes();
+    Closure closure = new Closure(encoding, 0);
+    if (!leader.store.getSegments().isCurrent(closure)) {
+      long changedKey = closure.findChangedEntry(leader.evidence);
+      leader.queue.linkLanes(changedKey == 0 ? Lane.UNKNOWN_CAUSE : changedKey, task.lane);
+      return false;
+    }
+    if (isWide) {
+      byte[] token =
+          leader
+              .writer
+              .writeLong(leader.shard)
+              .writeLong(leader.term)
+              .writeLong(counter)
+              .takeBytes();
+      long segmentId = KeyHash.of(KeyHash.SEGMENT, token);
+      addSegment(segmentId, encoding);
+      builder.addSegment(segmentId);
+      computation.addOwnEntries(builder);
+      encoding = builder.takeBytes();
+    }
+    long version = leader.log.getNextVersion();
+    boolean isUnchanged = stored.isCommitted() && stored.getValue().equals(value);
+    FactRecord.Commit commit =
+        new FactRecord.Commit(
+            version,
+            isUnchanged ? stored.getValueVersion() : version,
+            computation.getDepth(),
+            revision,
+            leader.term,
+            counter,
+            value,
+            encoding,
+            computation.getInputRefs());
+    FactRecord record = stored.withCommit(commit, leader.writer);
+    leader.log.writeFact(
+        task.hash,
+        record,
+        Notice.newBuilder()
+            .setKeyBytes(record.getKey())
+            .setRevision(revision)
+            .setIsUnchanged(isUnchanged));
+    leader.finder.indexFact(task.hash, stored.getClosure(), record.getClosure());
+    task.lane.committedDepth = Math.max(task.lane.committedDepth, task.depth);
+    commitCount++;
+    return true;
+  }
+
+  void addSegment(long segmentId, byte[] encoding) {
+    leader.log.openEntry().addSegment(segmentId, encoding);
+    leader.store.getSegments().addPending(segmentId, encoding);
+    leader.finder.indexSegment(segmentId, null, new Closure(encoding, 0));
+  }
+
+  void fillStatus(LeaderStatus.Builder status) {
+    status.setCommitCount(commitCount).setCutoffCount(cutoffCount);
+    rejectionCounts.forEach((outcome, count) -> status.putRejectionCounts(outcome.name(), count));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CycleProbe;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds dependency cycles across shards. A parked task sends a probe along the inputs that parked
+ * tasks require. The probe passes only facts with lower hashes than its origin, so in a cycle just
+ * one probe returns, and a long chain costs few messages. The failure then spreads through watches.
+ */
+final class CycleDetector {
+  private static final long FIRST_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_NAMED_KEYS = 64;
+
+  private final ShardLeader leader;
+
+  CycleDetector(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  /** Probes with growing delays while the task stays WAITING. */
+  void scheduleProbe(Task task) {
+    scheduleProbe(task, FIRST_PROBE_NANOS);
+  }
+
+  private void scheduleProbe(Task task, long delayNanos) {
+    leader.tasks.setTimer(
+        task,
+        delayNanos,
+        () -> {
+          FactRecord record = leader.store.get(task.hash);
+          if (record != null) {
+            forwardProbe(task, CycleProbe.newBuilder().addPath(record.getKeyText()));
+          }
+          scheduleProbe(task, Math.min(MAX_PROBE_NANOS, 2 * delayNanos));
+        });
+  }
+
+  void receiveProbe(CycleProbe probe) {
+    List<String> path = probe.getPathList();
+    long originHash = KeyHash.of(KeyHash.FACT, path.getFirst());
+    Task task = leader.tasks.get(KeyHash.of(KeyHash.FACT, path.getLast()));
+    if (task == null || findRequiredWatch(task) == null) {
+      return;
+    }
+    if (task.hash == originHash) {
+      List<String> keys = path.subList(0, Math.min(path.size(), MAX_NAMED_KEYS));
+      String rest = keys.size() < path.size() ? " -> ... (" + (path.size() - 1) + " facts)" : "";
+      leader.tasks.setFailure(task, "dependency cycle: " + String.join(" -> ", keys) + rest);
+    } else if (task.hash < originHash && path.indexOf(path.getLast()) == path.size() - 1) {
+      forwardProbe(task, probe.toBuilder());
+    }
+  }
+
+  private void forwardProbe(Task task, CycleProbe.Builder probe) {
+    Watch watch = findRequiredWatch(task);
+    if (watch != null && !watch.isStuck()) {
+      probe.addPath(watch.input.getKeyText());
+      leader.mail.openDraft(watch.shard, 32 * probe.getPathCount()).addProbes(probe);
+    }
+  }
+
+  /** Returns the first input that a parked task requires and lacks. */
+  private @Nullable Watch findRequiredWatch(Task task) {
+    if (task.state != Task.State.WAITING
+        || task.watches == null
+        || task.attempt == null
+        || !leader.store.getSegments().isCurrent(task.attempt.closure)) {
+      return null;
+    }
+    return task.watches.values().stream()
+        .filter(watch -> watch.record == null && task.requires(watch.input.getHash()))
+        .findFirst()
+        .orElse(null);
+  }
+}

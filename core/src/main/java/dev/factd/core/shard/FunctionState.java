@@ -1,0 +1,110 @@
+package dev.factd.core.shard;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One function at one leader: its current version, and the workers that offer that version. */
+final class FunctionState {
+  static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A worker's offer of this function. */
+  static final class Offer {
+    final WorkerLink worker;
+    final FunctionState function;
+    final int index;
+    final int version;
+    final long timeoutNanos;
+    boolean isListed;
+
+    Offer(WorkerLink worker, FunctionState function, int index, int version, long timeoutNanos) {
+      this.worker = worker;
+      this.function = function;
+      this.index = index;
+      this.version = version;
+      this.timeoutNanos = timeoutNanos;
+    }
+  }
+
+  final int id;
+  final String name;
+  final long hash;
+  final List<Offer> offers = new ArrayList<>();
+
+  /** May hold tasks that have moved on. */
+  final List<Task> tasksWithoutWorker = new ArrayList<>();
+
+  // Current offers whose workers had free capacity when they were listed, in turn order.
+  private final ArrayDeque<Offer> available = new ArrayDeque<>();
+
+  int version;
+
+  /** The revision of {@code version} in the evidence table. */
+  long revision;
+
+  int workerCount;
+  int staleCount;
+  int failedCount;
+
+  /** A moving average of the compute time. */
+  long typicalNanos;
+
+  FunctionState(int id, String name, long hash) {
+    this.id = id;
+    this.name = name;
+    this.hash = hash;
+  }
+
+  /** Call after {@code offers} or {@code version} has changed. */
+  void relistOffers() {
+    available.clear();
+    workerCount = 0;
+    for (Offer offer : offers) {
+      offer.isListed = false;
+      workerCount += offer.version == version ? 1 : 0;
+      listOffer(offer);
+    }
+  }
+
+  void listOffer(Offer offer) {
+    if (!offer.isListed && offer.version == version && offer.worker.hasCapacity(1)) {
+      offer.isListed = true;
+      available.add(offer);
+    }
+  }
+
+  /** Without any worker a task starts too: it may need none, or is set aside. */
+  boolean canStart(int priority) {
+    return workerCount == 0 || findOffer(priority) != null;
+  }
+
+  @Nullable Offer findOffer(int priority) {
+    while (!available.isEmpty() && !available.getFirst().worker.hasCapacity(1)) {
+      available.remove().isListed = false;
+    }
+    Offer best = available.peek();
+    if (best == null && priority == Task.AWAITED) {
+      for (Offer offer : offers) {
+        if (offer.version == version
+            && offer.worker.hasCapacity(2)
+            && (best == null || offer.worker.leases.size() < best.worker.leases.size())) {
+          best = offer;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Gives the next lease to the next worker. */
+  void rotateOffers() {
+    if (available.size() > 1) {
+      available.add(available.remove());
+    }
+  }
+
+  void recordComputeTime(long nanos) {
+    typicalNanos += typicalNanos == 0 ? nanos : (nanos - typicalNanos) / 16;
+  }
+}

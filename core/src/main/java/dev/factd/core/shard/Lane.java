@@ -1,0 +1,98 @@
+package dev.factd.core.shard;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks with one cause, or one priority, ordered by depth so that inputs come first. */
+final class Lane {
+  // Causes that are not key hashes: their low bits are those of a segment.
+  static final long UNKNOWN_CAUSE = 3;
+  static final long BULK_CAUSE = 7;
+  static final long DEFINITION_CAUSE = 11;
+
+  /** Tasks with one depth and function, oldest first. It may hold tasks that have moved on. */
+  private record Level(FunctionState function, ArrayDeque<Task> tasks) {}
+
+  final long cause;
+
+  /** Lanes that held dependents of {@code cause} when it changed. */
+  final Set<Lane> linkedLanes = new LinkedHashSet<>(0);
+
+  private final TreeMap<Long, Level> levels = new TreeMap<>();
+
+  int taskCount;
+
+  /** Tasks that are QUEUED or LEASED. */
+  int runningCount;
+
+  boolean isInRotation;
+
+  /** The cause changed again before its repairs were done. */
+  boolean isChurning;
+
+  // See CauseProgress.
+  int staleDepth;
+  int committedDepth;
+  long requiredNanos;
+
+  /** When the root leader will publish the next change of the cause, if {@code hasDeadline}. */
+  long deadlineNanos;
+
+  boolean hasDeadline;
+
+  Lane(long cause) {
+    this.cause = cause;
+  }
+
+  boolean isEmpty() {
+    return levels.isEmpty();
+  }
+
+  void addTask(Task task, boolean isFirst) {
+    ArrayDeque<Task> tasks =
+        levels
+            .computeIfAbsent(
+                (long) task.depth << 32 | task.function.id,
+                _ -> new Level(task.function, new ArrayDeque<>(4)))
+            .tasks();
+    if (isFirst) {
+      tasks.addFirst(task);
+    } else {
+      tasks.addLast(task);
+    }
+  }
+
+  /** Removes a QUEUED task that can start now, from the lowest or the highest depth. */
+  @Nullable Task pollTask(boolean isDeepestFirst, int priority, long now) {
+    Iterator<Level> iterator = (isDeepestFirst ? levels.reversed() : levels).values().iterator();
+    while (iterator.hasNext()) {
+      Level level = iterator.next();
+      if (!level.function().canStart(priority) || !canFinish(level.function(), now)) {
+        continue;
+      }
+      Task task = level.tasks().poll();
+      while (task != null && task.state != Task.State.QUEUED) {
+        task = level.tasks().poll();
+      }
+      if (level.tasks().isEmpty()) {
+        iterator.remove();
+      }
+      if (task != null) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private boolean canFinish(FunctionState function, long now) {
+    long remainingNanos = deadlineNanos - now;
+    // A function slower than half a window starts anyway: its rejections lengthen the window.
+    return !hasDeadline
+        || remainingNanos < 0
+        || remainingNanos > Math.min(function.typicalNanos, FunctionState.SLOW_NANOS);
+  }
+}

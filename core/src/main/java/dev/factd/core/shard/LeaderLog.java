@@ -1,0 +1,160 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.ShardEntry;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches a leader's writes into log entries, and remembers those that are pending: written and not
+ * yet applied. Decisions use the pending state; answers use only the applied state.
+ */
+final class LeaderLog {
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 3;
+  private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
+
+  private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
+
+  private static final class Batch {
+    final LongArrayList hashes = new LongArrayList();
+    final List<Callback> callbacks = new ArrayList<>();
+    int byteCount;
+  }
+
+  /** The last write of a fact. A null record is a delete. */
+  private record PendingWrite(@Nullable FactRecord record, Batch batch) {}
+
+  private final ShardLeader leader;
+  private final ShardEntry entry = new ShardEntry();
+  private final NoticeBatch.Builder notices = NoticeBatch.newBuilder();
+  private final Long2ObjectOpenHashMap<PendingWrite> pendingWrites = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
+  private Batch openBatch = new Batch();
+  private long bytesInFlight;
+  private long ordinal;
+  private long lastVersion;
+  private boolean isFlushQueued;
+
+  LeaderLog(ShardLeader leader, long lastVersion) {
+    this.leader = leader;
+    this.lastVersion = lastVersion;
+  }
+
+  /** Returns the fact as it will be once everything written so far has applied. */
+  @Nullable FactRecord getLatest(long hash) {
+    PendingWrite pending = pendingWrites.get(hash);
+    return pending != null ? pending.record() : leader.store.get(hash);
+  }
+
+  boolean isPending(long hash) {
+    return pendingWrites.containsKey(hash);
+  }
+
+  int getPendingCount() {
+    return pendingWrites.size();
+  }
+
+  boolean isFull() {
+    return bytesInFlight + entry.getLength() >= MAX_BYTES_IN_FLIGHT;
+  }
+
+  /** Returns the version that the next notice will have. Entries apply in order or not at all. */
+  long getNextVersion() {
+    return lastVersion + 1;
+  }
+
+  /** Writes a fact, with the notice for its new version if it has one, in the same entry. */
+  void writeFact(long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
+    if (record == null) {
+      openEntry().deleteFact(hash);
+    } else {
+      openEntry().putFact(hash, record);
+    }
+    if (notice != null) {
+      notices.addNotices(notice.setVersion(++lastVersion));
+    }
+    openBatch.hashes.add(hash);
+    pendingWrites.put(hash, new PendingWrite(record, openBatch));
+  }
+
+  /** Returns the entry that takes the next operation, and arranges for it to be appended. */
+  ShardEntry openEntry() {
+    if (entry.getLength() >= MAX_ENTRY_BYTES) {
+      flushEntry();
+    }
+    if (entry.getLength() == 0) {
+      entry.begin(leader.term, ++ordinal);
+      queueFlush();
+    }
+    return entry;
+  }
+
+  /** Runs {@code onApplied} once everything written so far has applied, which may be now. */
+  void afterApplied(Runnable onApplied, Runnable onLeaderStop) {
+    Batch last = entry.getLength() > 0 ? openBatch : batchesInFlight.peekLast();
+    if (last == null) {
+      onApplied.run();
+    } else {
+      last.callbacks.add(new Callback(onApplied, onLeaderStop));
+    }
+  }
+
+  private void queueFlush() {
+    if (!isFlushQueued && batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+      isFlushQueued = true;
+      leader.execute(
+          () -> {
+            isFlushQueued = false;
+            flushEntry();
+          });
+    }
+  }
+
+  private void flushEntry() {
+    if (entry.getLength() == 0) {
+      return;
+    }
+    if (notices.getNoticesCount() > 0) {
+      entry.addNotices(notices.setShard(leader.shard).setLastVersion(lastVersion).build());
+      notices.clear();
+    }
+    byte[] payload = entry.takeBytes();
+    openBatch.byteCount = payload.length;
+    bytesInFlight += payload.length;
+    batchesInFlight.add(openBatch);
+    openBatch = new Batch();
+    leader.replica.getGroup().append(leader.term, payload);
+  }
+
+  void onEntryApplied() {
+    Batch batch = batchesInFlight.remove();
+    bytesInFlight -= batch.byteCount;
+    for (int index = 0; index < batch.hashes.size(); index++) {
+      long hash = batch.hashes.getLong(index);
+      PendingWrite pending = pendingWrites.get(hash);
+      if (pending != null && pending.batch() == batch) {
+        pendingWrites.remove(hash);
+        leader.onFactApplied(hash);
+      }
+    }
+    batch.callbacks.forEach(callback -> callback.onApplied().run());
+    leader.onEntryApplied();
+    if (entry.getLength() > 0) {
+      queueFlush();
+    }
+  }
+
+  void stop() {
+    batchesInFlight.add(openBatch);
+    for (Batch batch : batchesInFlight) {
+      batch.callbacks.forEach(callback -> callback.onLeaderStop().run());
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ForwardedLookup;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the lookups that a replica could not answer VALID, and keeps those that wait. */
+final class LeaderLookups {
+  private static final int MAX_REPLY_BYTES = 2 << 20;
+
+  /** One forwarded request, and its results that are not yet sent. */
+  private static final class Call {
+    final ForwardedLookup request;
+    final Consumer<ShardReply.Builder> replier;
+    final long deadlineNanos;
+    final LookupResponse.Builder unsent = LookupResponse.newBuilder();
+    final List<Waiter> waiters = new ArrayList<>(1);
+    int unsentBytes;
+    boolean mayWait;
+
+    Call(ForwardedLookup request, Consumer<ShardReply.Builder> replier, long now) {
+      this.request = request;
+      this.replier = replier;
+      this.deadlineNanos = now + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+      this.mayWait = request.getWaitMs() > 0;
+    }
+  }
+
+  private static final class Waiter {
+    final Call call;
+    final long id;
+    final byte[] key;
+    final long hash;
+
+    Waiter(Call call, int index) {
+      this.call = call;
+      this.id = call.request.getIds(index);
+      this.key = call.request.getKeys(index).getBytes(StandardCharsets.UTF_8);
+      this.hash = KeyHash.of(KeyHash.FACT, key);
+    }
+  }
+
+  private final ShardLeader leader;
+  private final Long2ObjectLinkedOpenHashMap<List<Waiter>> waiters =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final PriorityQueue<Call> deadlines =
+      new PriorityQueue<>((a, b) -> Long.signum(a.deadlineNanos - b.deadlineNanos));
+  private final List<Call> callsWithResults = new ArrayList<>();
+
+  LeaderLookups(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  /** Call only after a barrier and a leadership check that started after the request arrived. */
+  void receiveLookup(ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
+    Call call = new Call(request, replier, leader.loop.getNanoTime());
+    for (int index = 0; index < request.getKeysCount(); index++) {
+      Waiter waiter = new Waiter(call, index);
+      leader.definitions.absorbRootRow(waiter.hash);
+      if (!tryAnswer(waiter)) {
+        waiters.computeIfAbsent(waiter.hash, _ -> new ArrayList<>(1)).add(waiter);
+        call.waiters.add(waiter);
+      }
+    }
+    if (call.mayWait && !call.waiters.isEmpty()) {
+      deadlines.add(call);
+    }
+    sendResults();
+  }
+
+  /** No answer is given while a write of the fact is pending: it may be visible elsewhere. */
+  private boolean tryAnswer(Waiter waiter) {
+    if (leader.log.isPending(waiter.hash)) {
+      return false;
+    }
+    Call call = waiter.call;
+    FactRecord stored = leader.store.get(waiter.hash);
+    FactRecord record = stored != null && stored.hasKey(waiter.key) ? stored : null;
+    LookupResult.Builder result = describeFact(waiter.hash, record).setId(waiter.id);
+    Task task = leader.tasks.get(waiter.hash);
+    if (record != null && task != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
+      leader.tasks.promote(task, call.mayWait ? Task.AWAITED : Task.RECENTLY_READ);
+      if (call.mayWait && !leader.delivery.isOutboxFull()) {
+        return false;
+      }
+      if (call.request.getIncludeStaleValue() && record.isCommitted()) {
+        result.setStaleValue(record.getValue());
+      }
+    }
+    if (call.unsent.getResultsCount() == 0) {
+      callsWithResults.add(call);
+    }
+    call.unsent.addResults(result);
+    call.unsentBytes += result.getValue().size() + result.getStaleValue().size();
+    if (call.unsentBytes > MAX_REPLY_BYTES) {
+      sendResults();
+    }
+    return true;
+  }
+
+  /** Describes an applied record that is not pending, and gives it a task if it is stale. */
+  LookupResult.Builder describeFact(long hash, @Nullable FactRecord record) {
+    LookupResult.Builder result = LookupResult.newBuilder();
+    if (record == null) {
+      return result.setStatus(FactStatus.FACT_STATUS_NOT_FOUND);
+    }
+    result.setVersion(record.getVersion());
+    if (leader.store.isCurrent(record)) {
+      return result.setStatus(FactStatus.FACT_STATUS_VALID).setValue(record.getValue());
+    }
+    Task task = leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+    String failure = task == null ? null : task.getFailure();
+    if (failure != null) {
+      return result.setStatus(FactStatus.FACT_STATUS_FAILED).setMessage(failure);
+    }
+    if (leader.delivery.isOutboxFull()) {
+      result.setMessage(
+          "repairs have stopped: subscription "
+              + leader.delivery.getBlockingSubscription()
+              + " has filled the outbox");
+    }
+    return result.setStatus(FactStatus.FACT_STATUS_STALE);
+  }
+
+  void onFactApplied(long hash) {
+    List<Waiter> waiting = waiters.get(hash);
+    if (waiting != null) {
+      waiting.removeIf(this::tryAnswer);
+      if (waiting.isEmpty()) {
+        waiters.remove(hash);
+      }
+    }
+  }
+
+  void sendResults() {
+    for (Call call : callsWithResults) {
+      call.replier.accept(ShardReply.newBuilder().setLookup(call.unsent));
+      call.unsent.clear();
+      call.unsentBytes = 0;
+    }
+    callsWithResults.clear();
+  }
+
+  void tick(long now) {
+    while (!deadlines.isEmpty()
+        && (now - deadlines.element().deadlineNanos >= 0 || leader.delivery.isOutboxFull())) {
+      Call call = deadlines.remove();
+      call.mayWait = false;
+      for (Waiter waiter : call.waiters) {
+        List<Waiter> waiting = waiters.get(waiter.hash);
+        if (waiting != null && waiting.contains(waiter) && tryAnswer(waiter)) {
+          waiting.remove(waiter);
+          if (waiting.isEmpty()) {
+            waiters.remove(waiter.hash);
+          }
+        }
+      }
+    }
+    sendResults();
+  }
+
+  /** The origins restart their requests at the next leader. */
+  void stop() {
+    waiters.values().stream()
+        .flatMap(List::stream)
+        .map(waiter -> waiter.call)
+        .distinct()
+        .forEach(call -> leader.refuseRequest(call.replier));
+  }
+}

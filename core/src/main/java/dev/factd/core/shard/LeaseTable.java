@@ -1,0 +1,190 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.Outcome;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Grants, expires and revokes the leases of one term. */
+final class LeaseTable {
+  /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
+  static final int MAX_ATTACHED_BYTES = 2 << 20;
+
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_ENDED_COUNT = 1 << 16;
+  private static final int SMALL_LANE_SIZE = 16;
+  private static final int LOSSES_BEFORE_FAILURE = 3;
+
+  private final ShardLeader leader;
+  private final Long2ObjectOpenHashMap<ActiveLease> leases = new Long2ObjectOpenHashMap<>();
+
+  // Why recent leases ended without a commit, so that a late result is told the cause.
+  private final Long2ObjectLinkedOpenHashMap<Outcome> endedLeases =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final List<WorkerLink> workersWithGrants = new ArrayList<>();
+  private long lastCounter;
+  private long checkedNanos;
+
+  LeaseTable(ShardLeader leader) {
+    this.leader = leader;
+    this.checkedNanos = leader.loop.getNanoTime();
+  }
+
+  long takeCounter() {
+    return ++lastCounter;
+  }
+
+  int getCount() {
+    return leases.size();
+  }
+
+  List<ActiveLease> copyAll() {
+    return List.copyOf(leases.values());
+  }
+
+  /** Returns the lease with this token, unless it has ended or now expires. */
+  @Nullable ActiveLease findLive(long term, long counter, long now) {
+    ActiveLease lease = term == leader.term ? leases.get(counter) : null;
+    if (lease != null && lease.isExpired(now)) {
+      revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+      return null;
+    }
+    return lease;
+  }
+
+  /** Returns why a lease ended without a commit, if that is still known. */
+  @Nullable Outcome findEndCause(long term, long counter) {
+    return term == leader.term ? endedLeases.get(counter) : null;
+  }
+
+  void grant(
+      Task task, FactRecord record, Computation computation, FunctionState.Offer offer, long now) {
+    ActiveLease lease = new ActiveLease(takeCounter(), task, offer, now, computation);
+    boolean isSmallChange = task.lane.taskCount <= SMALL_LANE_SIZE;
+    Lease.Builder message =
+        Lease.newBuilder()
+            .setCounter(lease.counter)
+            .setFactId(task.hash)
+            .setKeyBytes(record.getKey())
+            .setFunctionIndex(offer.index)
+            .setParameters(record.getParameters())
+            .setPriority(Math.max(task.priority, isSmallChange ? Task.RECENTLY_READ : 0));
+    List<ResolvedInput> inputs = computation.inputs();
+    lease.attachedBytes = record.getParameters().size();
+    for (int index = 0; index < inputs.size(); index++) {
+      if (lease.attachedBytes >= MAX_ATTACHED_BYTES) {
+        inputs.subList(index, inputs.size()).clear();
+        break;
+      }
+      message.addInputs(inputs.get(index).toMessage());
+      lease.attachedBytes += inputs.get(index).getByteCount();
+    }
+    WorkerLink worker = offer.worker;
+    if (worker.unsentLeases.getLeasesCount() == 0) {
+      workersWithGrants.add(worker);
+    }
+    worker.unsentLeases.addLeases(message);
+    worker.leases.put(lease.counter, lease);
+    worker.leasedBytes += lease.attachedBytes;
+    leases.put(lease.counter, lease);
+    task.lease = lease;
+    task.function.rotateOffers();
+    leader.tasks.setState(task, Task.State.LEASED);
+  }
+
+  void sendGrants() {
+    workersWithGrants.forEach(worker -> worker.sendLeases(leader.shard, leader.term));
+    workersWithGrants.clear();
+  }
+
+  /** Consumes a lease. The caller decides the task's next state. */
+  void end(ActiveLease lease, @Nullable Outcome cause) {
+    WorkerLink worker = lease.offer.worker;
+    leases.remove(lease.counter);
+    worker.leases.remove(lease.counter);
+    worker.leasedBytes -= lease.attachedBytes;
+    worker.listOffers();
+    lease.task.lease = null;
+    if (cause != null) {
+      leader.reads.abortRead(lease, cause);
+      endedLeases.put(lease.counter, cause);
+      if (endedLeases.size() > MAX_ENDED_COUNT) {
+        endedLeases.removeFirst();
+      }
+    }
+  }
+
+  /** Ends a lease and queues its task again, without counting that against the fact. */
+  void release(ActiveLease lease, Outcome cause) {
+    end(lease, cause);
+    leader.tasks.enqueue(lease.task, true);
+  }
+
+  void revokeAll(WorkerLink worker) {
+    for (ActiveLease lease : List.copyOf(worker.leases.values())) {
+      revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+    }
+  }
+
+  /**
+   * Ends the lease of a worker that died or hung. The fact may be the cause, so from the second
+   * loss on it backs off. The random delays separate it from the facts that shared its worker.
+   */
+  private void revoke(ActiveLease lease, Outcome cause) {
+    Task task = lease.task;
+    end(lease, cause);
+    Task.Attempt attempt = leader.tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
+    attempt.count++;
+    if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {
+      leader.tasks.enqueue(task, true);
+      return;
+    }
+    if (attempt.lostLeaseCount >= LOSSES_BEFORE_FAILURE) {
+      leader.tasks.setFailure(
+          task, "the worker stopped or timed out in " + attempt.lostLeaseCount + " attempts");
+    }
+    leader.tasks.backOff(task, attempt.lostLeaseCount + 2);
+  }
+
+  void tick(long now) {
+    if (now - checkedNanos < EXPIRY_INTERVAL_NANOS) {
+      return;
+    }
+    // After a pause of this node, messages from the workers are still queued.
+    boolean mayJudgeSilence = now - checkedNanos < SILENCE_NANOS / 2;
+    checkedNanos = now;
+    for (WorkerLink worker : leader.workers.getLinks()) {
+      long heardNanos = worker.session.getHeardNanos();
+      if (worker.isSuspended && heardNanos - worker.suspendedNanos > 0) {
+        worker.isSuspended = false;
+        worker.listOffers();
+      }
+      boolean isSilent = mayJudgeSilence && now - heardNanos > SILENCE_NANOS;
+      for (ActiveLease lease : List.copyOf(worker.leases.values())) {
+        if (lease.isExpired(now) || (isSilent && isOverdue(lease, now))) {
+          worker.isSuspended = now - heardNanos > SILENCE_NANOS;
+          worker.suspendedNanos = now;
+          revoke(
+              lease,
+              lease.isExpired(now)
+                  ? Outcome.OUTCOME_LEASE_EXPIRED
+                  : Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        }
+      }
+    }
+  }
+
+  /** Whether another worker would probably have finished by now. */
+  private static boolean isOverdue(ActiveLease lease, long now) {
+    FunctionState function = lease.task.function;
+    return function.workerCount > 1
+        && now - lease.grantedNanos > SILENCE_NANOS + 2 * function.typicalNanos;
+  }
+}

@@ -1,0 +1,212 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.Outbox;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.SubscriptionStatus;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends applied notices to consumers, and logs their acknowledgements as cursors. */
+final class NoticeDelivery {
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
+  private static final int MAX_BATCHES_PER_STEP = 64;
+  private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record SentBatch(long lastVersion, int byteCount) {}
+
+  /**
+   * Invariant: the durable cursor &lt;= loggedVersion &lt;= acknowledgedVersion &lt;= sentVersion.
+   */
+  private static final class Feed {
+    final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
+    @Nullable ConsumerSession consumer;
+    int consumerCount;
+    long loggedVersion;
+    long acknowledgedVersion;
+    long sentVersion;
+    long unacknowledgedBytes;
+
+    // The next batch has a matching notice, and waits for a consumer.
+    boolean isStalled;
+
+    Feed(long cursor) {
+      loggedVersion = cursor;
+      acknowledgedVersion = cursor;
+      sentVersion = cursor;
+    }
+  }
+
+  private final ShardLeader leader;
+  private final Outbox outbox;
+  private final Map<String, Feed> feeds = new LinkedHashMap<>();
+  private long loggedNanos;
+  private boolean isOutboxFull;
+  private boolean isStepQueued;
+
+  NoticeDelivery(ShardLeader leader) {
+    this.leader = leader;
+    this.outbox = leader.store.getOutbox();
+    this.loggedNanos = leader.loop.getNanoTime();
+  }
+
+  /** No lease is granted while this is true. No notice is ever dropped. */
+  boolean isOutboxFull() {
+    return isOutboxFull;
+  }
+
+  String getBlockingSubscription() {
+    Outbox.Subscription slowest = outbox.findSlowestSubscription();
+    return isOutboxFull && slowest != null ? slowest.name() : "";
+  }
+
+  /** Call when consumers or subscriptions have changed. Consumers of a name share its shards. */
+  void assignConsumers() {
+    feeds.keySet().retainAll(outbox.getSubscriptions().keySet());
+    for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
+      Feed feed = feeds.computeIfAbsent(subscription.name(), _ -> new Feed(subscription.cursor()));
+      List<ConsumerSession> consumers =
+          leader.replica.host.getConsumerSessions().stream()
+              .filter(session -> session.hello.getSubscription().equals(subscription.name()))
+              .sorted(Comparator.comparingLong(session -> session.hello.getConsumerId()))
+              .toList();
+      feed.consumerCount = consumers.size();
+      ConsumerSession consumer =
+          consumers.isEmpty() ? null : consumers.get(leader.shard % consumers.size());
+      if (consumer != feed.consumer) {
+        feed.consumer = consumer;
+        feed.sentVersion = feed.acknowledgedVersion;
+        feed.unacknowledged.clear();
+        feed.unacknowledgedBytes = 0;
+        feed.isStalled = false;
+      }
+    }
+    sendNotices();
+  }
+
+  /** Call only after a leadership check: a deposed leader may lack a new subscription. */
+  void rejectUnknownConsumers(List<ConsumerSession> sessions) {
+    for (ConsumerSession session : sessions) {
+      String name = session.hello.getSubscription();
+      if (!outbox.getSubscriptions().containsKey(name)) {
+        session.sink.fail(
+            new RequestException(
+                ErrorCode.ERROR_CODE_NOT_FOUND, "subscription " + name + " does not exist"));
+      }
+    }
+  }
+
+  void acknowledge(ConsumerSession session, long version) {
+    Feed feed = feeds.get(session.hello.getSubscription());
+    if (feed == null || version > outbox.getLastVersion()) {
+      return;
+    }
+    feed.acknowledgedVersion = Math.max(feed.acknowledgedVersion, version);
+    feed.sentVersion = Math.max(feed.sentVersion, version);
+    feed.isStalled = false;
+    while (!feed.unacknowledged.isEmpty()
+        && feed.unacknowledged.element().lastVersion() <= version) {
+      feed.unacknowledgedBytes -= feed.unacknowledged.remove().byteCount();
+    }
+    sendNotices();
+  }
+
+  void sendNotices() {
+    isOutboxFull = outbox.getByteCount() >= leader.replica.host.getConfig().outboxQuotaBytes();
+    feeds.forEach(this::sendNotices);
+  }
+
+  private void sendNotices(String name, Feed feed) {
+    Outbox.Subscription subscription = outbox.getSubscriptions().get(name);
+    for (int count = 0; subscription != null && !feed.isStalled; count++) {
+      if (feed.unacknowledged.isEmpty()) {
+        feed.acknowledgedVersion = feed.sentVersion; // The filter skipped the rest.
+      }
+      if (feed.sentVersion >= outbox.getLastVersion()
+          || feed.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+        return;
+      }
+      if (count == MAX_BATCHES_PER_STEP) {
+        queueStep();
+        return;
+      }
+      NoticeBatch stored = outbox.readBatchAfter(feed.sentVersion);
+      if (stored == null) {
+        throw new IllegalStateException("the outbox lacks version " + (feed.sentVersion + 1));
+      }
+      NoticeBatch batch = filterBatch(stored, subscription.prefix());
+      if (batch.getNoticesCount() > 0) {
+        if (feed.consumer == null) {
+          feed.isStalled = true;
+          return;
+        }
+        feed.consumer.sink.sendResponse(ConsumeResponse.newBuilder().addBatches(batch).build());
+        feed.unacknowledged.add(new SentBatch(batch.getLastVersion(), batch.getSerializedSize()));
+        feed.unacknowledgedBytes += batch.getSerializedSize();
+      }
+      feed.sentVersion = batch.getLastVersion();
+    }
+  }
+
+  private static NoticeBatch filterBatch(NoticeBatch batch, String prefix) {
+    if (prefix.isEmpty()) {
+      return batch;
+    }
+    List<Notice> matching =
+        batch.getNoticesList().stream().filter(n -> n.getKey().startsWith(prefix)).toList();
+    return batch.toBuilder().clearNotices().addAllNotices(matching).build();
+  }
+
+  private void queueStep() {
+    if (!isStepQueued) {
+      isStepQueued = true;
+      leader.execute(
+          () -> {
+            isStepQueued = false;
+            sendNotices();
+          });
+    }
+  }
+
+  /** Forgets a subscription at once, so that no cursor of it reaches one with the same name. */
+  void unsubscribe(String name) {
+    feeds.remove(name);
+    leader.log.openEntry().unsubscribe(name);
+  }
+
+  void tick(long now) {
+    if (now - loggedNanos < CURSOR_INTERVAL_NANOS && !isOutboxFull) {
+      return;
+    }
+    loggedNanos = now;
+    feeds.forEach(
+        (name, feed) -> {
+          if (feed.acknowledgedVersion > feed.loggedVersion) {
+            feed.loggedVersion = feed.acknowledgedVersion;
+            leader.log.openEntry().advanceCursor(name, feed.loggedVersion);
+          }
+        });
+  }
+
+  void fillStatus(LeaderStatus.Builder status) {
+    status.setBlockingSubscription(getBlockingSubscription());
+    for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
+      Feed feed = feeds.get(subscription.name());
+      status.addSubscriptions(
+          SubscriptionStatus.newBuilder()
+              .setName(subscription.name())
+              .setPrefix(subscription.prefix())
+              .setLagCount(outbox.getLastVersion() - subscription.cursor())
+              .setConsumerCount(feed == null ? 0 : feed.consumerCount));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CauseProgress;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders QUEUED tasks: those with waiting lookups, then recently read ones, then the rest. The rest
+ * has one lane per changed key, and the lanes take turns, so a storm does not delay a small change.
+ */
+final class RepairQueue {
+  // One task in this many comes from the lanes even if tasks with a priority are queued.
+  private static final int RESERVED_INTERVAL = 8;
+  private static final int MAX_REPORTED_CAUSES = 4096;
+
+  private final Long2ObjectLinkedOpenHashMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
+  private final ArrayDeque<Lane> rotation = new ArrayDeque<>();
+  private final Lane awaited = new Lane(Lane.UNKNOWN_CAUSE);
+  private final Lane recentlyRead = new Lane(Lane.UNKNOWN_CAUSE);
+  private long pollCount;
+
+  Lane getLane(long cause) {
+    return lanes.computeIfAbsent(cause, _ -> new Lane(cause));
+  }
+
+  boolean isEmpty() {
+    return rotation.isEmpty() && awaited.isEmpty() && recentlyRead.isEmpty();
+  }
+
+  /** A task may be added again while it is queued. It is returned once. */
+  void addTask(Task task, boolean isFirst) {
+    if (task.priority == Task.AWAITED) {
+      awaited.addTask(task, false);
+    } else if (task.priority == Task.RECENTLY_READ) {
+      recentlyRead.addTask(task, isFirst);
+    } else {
+      task.lane.addTask(task, isFirst);
+      if (!task.lane.isInRotation) {
+        task.lane.isInRotation = true;
+        rotation.add(task.lane);
+      }
+    }
+  }
+
+  /** Returns a task that can start now, with a priority unless {@code mayUseLanes}. */
+  @Nullable Task pollTask(boolean mayUseLanes, long now) {
+    boolean isReserved = ++pollCount % RESERVED_INTERVAL == 0;
+    Task task = isReserved && mayUseLanes ? pollLanes(true, now) : null;
+    if (task == null && !awaited.isEmpty()) {
+      task = awaited.pollTask(false, Task.AWAITED, now);
+    }
+    if (task == null && !recentlyRead.isEmpty()) {
+      task = recentlyRead.pollTask(false, Task.RECENTLY_READ, now);
+    }
+    return task == null && mayUseLanes ? pollLanes(false, now) : task;
+  }
+
+  // Under churn, the reserved turns go depth first, or the deepest facts might never be reached.
+  private @Nullable Task pollLanes(boolean isReserved, long now) {
+    for (int remaining = rotation.size(); remaining > 0; remaining--) {
+      Lane lane = rotation.remove();
+      Task task = lane.pollTask(isReserved && lane.isChurning, Task.NORMAL, now);
+      lane.isInRotation = !lane.isEmpty();
+      if (lane.isInRotation) {
+        rotation.add(lane);
+      }
+      if (task != null) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  void recordChange(long keyHash) {
+    Lane lane = lanes.get(keyHash);
+    if (lane != null) {
+      lane.isChurning = lane.taskCount > 0;
+      lane.hasDeadline = false;
+      lane.committedDepth = 0;
+    }
+  }
+
+  /** Notes that a dependent of {@code cause} is being repaired in another lane. */
+  void linkLanes(long cause, Lane other) {
+    if (cause != other.cause && KeyHash.getKind(cause) != KeyHash.SEGMENT) {
+      getLane(cause).linkedLanes.add(other);
+    }
+  }
+
+  void applySchedule(PublicationSchedule schedule, long now) {
+    schedule
+        .getRemainingNanosMap()
+        .forEach(
+            (cause, remainingNanos) -> {
+              Lane lane = lanes.get((long) cause);
+              if (lane != null) {
+                lane.hasDeadline = true;
+                lane.deadlineNanos = now + remainingNanos;
+              }
+            });
+  }
+
+  /** Drops finished lanes, and describes the keys whose repairs are running. */
+  RepairReport createReport() {
+    RepairReport.Builder report = RepairReport.newBuilder();
+    List<Lane> finished = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      lane.linkedLanes.removeIf(linked -> linked.taskCount == 0);
+      if (lane.taskCount == 0 && lane.linkedLanes.isEmpty()) {
+        finished.add(lane);
+      } else if (KeyHash.getKind(lane.cause) != KeyHash.SEGMENT
+          && report.getCausesCount() < MAX_REPORTED_CAUSES) {
+        describeLane(lane, report);
+      }
+    }
+    finished.forEach(lane -> lanes.remove(lane.cause));
+    return report.build();
+  }
+
+  private static void describeLane(Lane lane, RepairReport.Builder report) {
+    int runningCount = lane.runningCount;
+    long requiredNanos = lane.requiredNanos;
+    for (Lane linked : lane.linkedLanes) {
+      runningCount += linked.runningCount;
+      requiredNanos = Math.max(requiredNanos, linked.requiredNanos);
+    }
+    if (runningCount > 0 || lane.isChurning) {
+      report.addCauses(
+          CauseProgress.newBuilder()
+              .setKeyHash(lane.cause)
+              .setIsRunning(runningCount > 0)
+              .setStaleDepth(lane.staleDepth)
+              .setCommittedDepth(lane.committedDepth)
+              .setRequiredNanos(requiredNanos));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.factd.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.protocol.Input;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input as the leader read it. The leader, not the worker, is the authority on versions.
+ *
+ * @param valueVersion the version that last changed the value
+ * @param fact null for an evidence record
+ */
+record ResolvedInput(InputRef ref, long valueVersion, ByteString value, @Nullable FactRecord fact) {
+  static ResolvedInput of(InputRef input, FactRecord fact) {
+    return new ResolvedInput(
+        input.withVersion(fact.getVersion(), false), fact.getValueVersion(), fact.getValue(), fact);
+  }
+
+  void addTo(ClosureBuilder closure) {
+    if (fact == null) {
+      closure.addEntry(ref.getHash(), ref.getVersion());
+    } else {
+      closure.addClosure(fact.getClosure());
+    }
+  }
+
+  int getByteCount() {
+    return ref.getKey().length + value.size() + 16;
+  }
+
+  Input toMessage() {
+    return Input.newBuilder()
+        .setKindValue(ref.getKind())
+        .setKeyBytes(UnsafeByteOperations.unsafeWrap(ref.getKey()))
+        .setVersion(ref.getPublicVersion())
+        .setValue(value)
+        .build();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts queued tasks while workers have capacity. A task whose known inputs are VALID is leased,
+ * or recommitted without a worker if their values are unchanged. Any other task waits for them.
+ */
+final class Scheduler {
+  private static final int STEP_SIZE = 256;
+  private static final int MIN_WAITS_PER_TICK = 256;
+
+  // The inputs of the last run are only a guess: the next run may not read the one that is stale.
+  private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ShardLeader leader;
+
+  // Bounds the tasks that start to wait, so that a storm does not watch all its inputs at once.
+  private long waitBudget = MIN_WAITS_PER_TICK;
+  private boolean isRequested;
+  private boolean isContinuationQueued;
+
+  Scheduler(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  void tick() {
+    waitBudget = Math.max(MIN_WAITS_PER_TICK, 8 * leader.workers.getTotalCapacity());
+    requestGrants();
+  }
+
+  /** Starts tasks after a barrier and a leadership check. */
+  void requestGrants() {
+    if (!isRequested && !leader.queue.isEmpty()) {
+      isRequested = true;
+      leader.replica.runAsConfirmedLeader(
+          _ -> {
+            isRequested = false;
+            grantLeases();
+          },
+          _ -> leader.execute(() -> isRequested = false));
+    }
+  }
+
+  /** Call only after a barrier and a leadership check. */
+  void grantLeases() {
+    long now = leader.loop.getNanoTime();
+    int count = 0;
+    for (; count < STEP_SIZE && !leader.log.isFull() && !leader.delivery.isOutboxFull(); count++) {
+      Task task = leader.queue.pollTask(waitBudget > 0, now);
+      if (task == null) {
+        break;
+      }
+      startTask(task, now);
+    }
+    leader.leases.sendGrants();
+    if (count == STEP_SIZE && !isContinuationQueued) {
+      isContinuationQueued = true;
+      leader.execute(
+          () -> {
+            isContinuationQueued = false;
+            if (leader.replica.host.getBarrier().isHealthy()) {
+              grantLeases();
+            }
+          });
+    }
+  }
+
+  private void startTask(Task task, long now) {
+    // Read before the definition, so that a redefinition in between makes the result stale.
+    long keyRevision = leader.evidence.getVersion(task.hash);
+    if (keyRevision != 0) {
+      leader.definitions.absorbRootRow(task.hash);
+    }
+    if (task.state != Task.State.QUEUED) {
+      return;
+    }
+    if (leader.log.isPending(task.hash)) {
+      leader.tasks.setState(task, Task.State.WAITING);
+      leader.log.afterApplied(() -> leader.tasks.wake(task), () -> {});
+      return;
+    }
+    FactRecord record = leader.store.get(task.hash);
+    if (record == null || leader.store.isCurrent(record)) {
+      leader.tasks.remove(task);
+      return;
+    }
+    FunctionState function = task.function;
+    if (leader.evidence.getVersion(function.hash) != function.revision) {
+      leader.workers.refreshFunction(function);
+    }
+    if (task.attempt != null && !leader.store.getSegments().isCurrent(task.attempt.closure)) {
+      leader.tasks.setAttempt(task, null);
+    }
+    List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
+    List<ResolvedInput> inputs = resolveHints(task, hints);
+    if (inputs == null) {
+      return;
+    }
+    Computation computation =
+        new Computation(task.hash, keyRevision, function.hash, function.revision, inputs);
+    task.watches = null;
+    if (task.hints == null && isUnchanged(record, hints, computation)) {
+      leader.commits.recommit(task, record, computation);
+      return;
+    }
+    FunctionState.Offer offer = function.findOffer(task.priority);
+    if (offer != null) {
+      leader.leases.grant(task, record, computation, offer, now);
+    } else if (function.workerCount == 0) {
+      leader.tasks.setState(task, Task.State.NO_WORKER);
+      function.tasksWithoutWorker.add(task);
+    } else {
+      leader.tasks.enqueue(task, true);
+    }
+  }
+
+  /** Returns the hints that are VALID, or null if the task now waits. */
+  private @Nullable List<ResolvedInput> resolveHints(Task task, List<InputRef> hints) {
+    List<ResolvedInput> inputs = new ArrayList<>(hints.size());
+    int blockedCount = 0;
+    Watch required = null;
+    String failure = null;
+    for (InputRef hint : hints) {
+      ResolvedInput input = leader.inputs.resolve(task, hint);
+      if (input != null) {
+        inputs.add(input);
+        continue;
+      }
+      Watch watch = leader.inputs.watch(task, hint);
+      if (task.requires(hint.getHash())) {
+        blockedCount++;
+        required = required == null ? watch : required;
+        failure = failure == null && !watch.failure.isEmpty() ? watch.failure : failure;
+      } else if (!task.ignoresHints && !watch.isStuck()) {
+        blockedCount++;
+      }
+    }
+    if (task.attempt != null && !task.attempt.requiredInputs.isEmpty()) {
+      leader.tasks.setFailure(task, failure);
+    }
+    if (blockedCount == 0) {
+      return inputs;
+    }
+    waitBudget--;
+    task.blockedCount = blockedCount;
+    leader.tasks.setState(task, Task.State.WAITING);
+    if (required != null) {
+      leader.cycles.scheduleProbe(task);
+    } else {
+      leader.tasks.setTimer(
+          task,
+          HINT_TIMEOUT_NANOS,
+          () -> {
+            task.ignoresHints = true;
+            leader.tasks.wake(task);
+          });
+    }
+    return null;
+  }
+
+  /** Whether the function would read the same values as in the stored commit. */
+  private boolean isUnchanged(FactRecord record, List<InputRef> stored, Computation computation) {
+    if (!record.isCommitted()
+        || record.hasStaleMark()
+        || computation.inputs().size() != stored.size()) {
+      return false;
+    }
+    for (int index = 0; index < stored.size(); index++) {
+      if (computation.inputs().get(index).valueVersion() > stored.get(index).getVersion()) {
+        return false;
+      }
+    }
+    Closure closure = record.getClosure();
+    return closure.isEntryCurrent(computation.factHash(), leader.evidence)
+        && closure.isEntryCurrent(computation.functionHash(), leader.evidence);
+  }
+}

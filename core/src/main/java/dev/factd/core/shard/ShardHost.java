@@ -1,0 +1,36 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.core.api.NoticeLog;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.root.Barrier;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.wire.PeerMessage;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard replica needs from its node. Any thread may call it. */
+public interface ShardHost {
+  NodeConfig getConfig();
+
+  EvidenceTable getEvidence();
+
+  Barrier getBarrier();
+
+  int getShardCount();
+
+  /** Returns this node's replica of a shard, if it has one that has caught up. */
+  @Nullable FactStore getLocalStore(int shard);
+
+  /** Drops the message if the group has no known leader. */
+  void sendToLeader(int groupId, PeerMessage message);
+
+  Collection<WorkerSession> getWorkerSessions();
+
+  Collection<ConsumerSession> getConsumerSessions();
+
+  NoticeLog createNoticeLog(int shard);
+
+  /** A replica has gained or lost its leadership. */
+  void announceLeadership();
+}

@@ -1,0 +1,342 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.Outbox;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.ShardMessage;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
+import dev.factd.protocol.FunctionStatus;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.WorkResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One term of a shard's leadership. It connects the parts that find, schedule, lease, commit and
+ * announce repairs. Their state is in memory only, and they all run on the shard loop.
+ */
+public final class ShardLeader {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int NEARLY_IDLE_TASK_COUNT = 100;
+  private static final int MAX_STATUS_TASK_COUNT = 10_000;
+
+  final ShardReplica replica;
+  final int shard;
+  final long term;
+  final EventLoop loop;
+  final EvidenceTable evidence;
+  final FactStore store;
+  final SplittableRandom random;
+  final ByteWriter writer = new ByteWriter();
+  final ClosureBuilder closureBuilder = new ClosureBuilder();
+  final RepairQueue queue = new RepairQueue();
+  final LeaderLog log;
+  final TaskTable tasks;
+  final StaleFinder finder;
+  final Definitions definitions;
+  final WorkerPool workers;
+  final Scheduler scheduler;
+  final ShardMail mail;
+  final InputResolver inputs;
+  final WatchServer watchers;
+  final CycleDetector cycles;
+  final LeaseTable leases;
+  final LeaseReads reads;
+  final Committer commits;
+  final LeaderLookups lookups;
+  final NoticeDelivery delivery;
+  private final FactInspector inspector;
+  private final Sweeper sweeper;
+  private long tickNanos;
+  private boolean isStopped;
+
+  ShardLeader(ShardReplica replica, FactStore store, long term, long randomSeed) {
+    this.replica = replica;
+    this.shard = replica.shard;
+    this.term = term;
+    this.loop = replica.loop;
+    this.evidence = replica.host.getEvidence();
+    this.store = store;
+    this.random = new SplittableRandom(randomSeed);
+    this.tickNanos = loop.getNanoTime();
+    log = new LeaderLog(this, store.getOutbox().getLastVersion());
+    tasks = new TaskTable(this);
+    finder = new StaleFinder(this);
+    definitions = new Definitions(this);
+    workers = new WorkerPool(this);
+    scheduler = new Scheduler(this);
+    mail = new ShardMail(this);
+    inputs = new InputResolver(this);
+    watchers = new WatchServer(this);
+    cycles = new CycleDetector(this);
+    leases = new LeaseTable(this);
+    reads = new LeaseReads(this);
+    commits = new Committer(this);
+    lookups = new LeaderLookups(this);
+    delivery = new NoticeDelivery(this);
+    inspector = new FactInspector(this);
+    sweeper = new Sweeper(this);
+  }
+
+  void start() {
+    replica.host.getWorkerSessions().forEach(workers::addWorker);
+    onConsumersChange();
+    finder.startScan();
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  void stop() {
+    isStopped = true;
+    log.stop();
+    lookups.stop();
+    leases.copyAll().forEach(lease -> reads.abortRead(lease, Outcome.OUTCOME_NOT_LEADER));
+    store.getSegments().clearPending();
+  }
+
+  /** Runs {@code action} later on the shard loop, unless the term has ended by then. */
+  void execute(Runnable action) {
+    loop.execute(
+        () -> {
+          if (!isStopped) {
+            action.run();
+          }
+        });
+  }
+
+  /** Returns the time of the last tick, for uses that need no better. */
+  long getTickNanos() {
+    return tickNanos;
+  }
+
+  private void tick() {
+    if (isStopped) {
+      return;
+    }
+    long now = loop.getNanoTime();
+    tickNanos = now;
+    finder.tick();
+    tasks.tick(now);
+    leases.tick(now);
+    inputs.tick(now);
+    watchers.tick(now);
+    lookups.tick(now);
+    delivery.tick(now);
+    sweeper.tick(now);
+    scheduler.tick();
+    RepairReport report = queue.createReport();
+    if (report.getCausesCount() > 0) {
+      replica.host.sendToLeader(
+          LeaderDirectory.ROOT_GROUP, PeerMessage.newBuilder().setRepairReport(report).build());
+    }
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  void onFactApplied(long hash) {
+    watchers.onStatusChange(hash);
+    lookups.onFactApplied(hash);
+  }
+
+  void onEntryApplied() {
+    lookups.sendResults();
+    delivery.sendNotices();
+  }
+
+  public void onRevision(long revision, long[] changedHashes) {
+    finder.onRevision(revision, changedHashes);
+    watchers.onRevision();
+  }
+
+  public void onEvidenceReset() {
+    workers.getFunctions().forEach(workers::refreshFunction);
+    finder.startScan();
+    watchers.onRevision();
+  }
+
+  /** Another shard has a new leader, which lacks this leader's watches. */
+  public void onLeaderChange(int otherShard) {
+    inputs.onLeaderChange(otherShard);
+  }
+
+  public void receiveMessage(ShardMessage message) {
+    inputs.receiveUpdates(message);
+    message.getProbesList().forEach(cycles::receiveProbe);
+    if (message.getWatchesCount() > 0) {
+      watchers.receiveWatches(message);
+    }
+  }
+
+  public void receiveSchedule(PublicationSchedule schedule) {
+    queue.applySchedule(schedule, loop.getNanoTime());
+  }
+
+  public void addWorker(WorkerSession session) {
+    workers.addWorker(session);
+  }
+
+  public void removeWorker(WorkerSession session) {
+    workers.removeWorker(session);
+  }
+
+  public void onCapacityChange(WorkerSession session) {
+    workers.onCapacityChange(session);
+  }
+
+  /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
+  public void receiveResults(WorkerSession session, ResultBatch batch) {
+    commits.receiveResults(session, batch);
+    scheduler.grantLeases();
+  }
+
+  /** Ends the leases of results that no barrier admitted, since their worker is done with them. */
+  public void discardResults(ResultBatch batch) {
+    for (Result result : batch.getResultsList()) {
+      ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), loop.getNanoTime());
+      if (lease != null && lease.task.hash == result.getFactId()) {
+        leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      }
+    }
+  }
+
+  public void receiveRead(WorkerSession session, ReadRequest request) {
+    reads.receiveRead(session, request);
+  }
+
+  public static WorkResponse createReadRefusal(ReadRequest request) {
+    return LeaseReads.createRefusal(request, Outcome.OUTCOME_NOT_LEADER);
+  }
+
+  public void onConsumersChange() {
+    delivery.assignConsumers();
+    List<ConsumerSession> sessions = List.copyOf(replica.host.getConsumerSessions());
+    if (!sessions.isEmpty()) {
+      replica.runAsConfirmedLeader(_ -> delivery.rejectUnknownConsumers(sessions), _ -> {});
+    }
+  }
+
+  public void acknowledge(ConsumerSession session, long version) {
+    delivery.acknowledge(session, version);
+  }
+
+  /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
+  public void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+    ShardReply.Builder reply = ShardReply.newBuilder();
+    Runnable refuse = () -> refuseRequest(replier);
+    switch (request.getRequestCase()) {
+      case LOOKUP -> lookups.receiveLookup(request.getLookup(), replier);
+      case DEFINE -> {
+        if (log.isFull()) {
+          replier.accept(reply.setError(createError(ErrorCode.ERROR_CODE_OVERLOADED, "is busy")));
+        } else {
+          DefineResponse response = definitions.define(request.getDefine());
+          log.afterApplied(() -> replier.accept(reply.setDefine(response)), refuse);
+        }
+      }
+      case EXPLAIN ->
+          inspector.explain(
+              request.getExplain().getKey(),
+              response -> replier.accept(reply.setExplain(response)),
+              refuse);
+      case SCAN ->
+          log.afterApplied(
+              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
+      case SUBSCRIBE -> {
+        SubscribeRequest subscribe = request.getSubscribe();
+        log.openEntry().subscribe(subscribe.getName(), subscribe.getPrefix());
+        log.afterApplied(() -> replier.accept(confirmSubscription(subscribe)), refuse);
+      }
+      case UNSUBSCRIBE -> {
+        delivery.unsubscribe(request.getUnsubscribe().getName());
+        log.afterApplied(
+            () -> {
+              onConsumersChange();
+              replier.accept(reply);
+            },
+            refuse);
+      }
+      case REQUEST_NOT_SET -> refuse.run();
+    }
+  }
+
+  private ShardReply.Builder confirmSubscription(SubscribeRequest request) {
+    delivery.assignConsumers();
+    Outbox.Subscription stored = store.getOutbox().getSubscriptions().get(request.getName());
+    ShardReply.Builder reply = ShardReply.newBuilder();
+    return stored == null || stored.prefix().equals(request.getPrefix())
+        ? reply
+        : reply.setError(
+            createError(
+                ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+                "has subscription " + stored.name() + " with prefix \"" + stored.prefix() + "\""));
+  }
+
+  private ErrorDetail createError(ErrorCode code, String predicate) {
+    return ErrorDetail.newBuilder()
+        .setCode(code)
+        .setMessage("shard " + shard + " " + predicate)
+        .build();
+  }
+
+  /** The origin sends the request again, to the next leader. */
+  void refuseRequest(Consumer<ShardReply.Builder> replier) {
+    replier.accept(
+        ShardReply.newBuilder().setError(ShardReplica.createNotLeaderError(shard).getDetail()));
+  }
+
+  boolean isNearlyIdle() {
+    return !finder.isScanning()
+        && leases.getCount() + log.getPendingCount() < NEARLY_IDLE_TASK_COUNT
+        && (queue.isEmpty() || tasks.getAll().size() < NEARLY_IDLE_TASK_COUNT);
+  }
+
+  LeaderStatus getStatus() {
+    LeaderStatus.Builder status =
+        LeaderStatus.newBuilder()
+            .setStaleCount((long) tasks.getAll().size() + log.getPendingCount())
+            .setIsScanning(finder.isScanning())
+            .setScannedRevision(finder.getProcessedRevision())
+            .setLeaseCount(leases.getCount())
+            .setUndefinedInputCount(inputs.countTasksWithUndefinedInput());
+    commits.fillStatus(status);
+    delivery.fillStatus(status);
+    // Tasks are in creation order. A function with none among the first gets an upper bound.
+    Map<FunctionState, Long> oldestNanos = new HashMap<>();
+    long boundNanos = tickNanos;
+    for (Task task : tasks.getAll().stream().limit(MAX_STATUS_TASK_COUNT).toList()) {
+      oldestNanos.putIfAbsent(task.function, task.createdNanos);
+      boundNanos = task.createdNanos;
+    }
+    for (FunctionState function : workers.getFunctions()) {
+      long ageNanos = tickNanos - oldestNanos.getOrDefault(function, boundNanos);
+      status.addFunctions(
+          FunctionStatus.newBuilder()
+              .setFunction(function.name)
+              .setVersion(function.version)
+              .setStaleCount(function.staleCount)
+              .setFailedCount(function.failedCount)
+              .setOldestStaleMs(
+                  function.staleCount == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(ageNanos))
+              .setWorkerCount(function.workerCount));
+    }
+    return status.build();
+  }
+}

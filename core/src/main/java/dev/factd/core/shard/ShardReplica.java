@@ -1,0 +1,219 @@
+package dev.factd.core.shard;
+
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.root.Barrier;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.root.RootReplica;
+import dev.factd.core.wire.Leadership;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ShardStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's replica of one shard. The {@link StateMachine} methods run on the shard loop; any thread
+ * may call the others.
+ */
+public final class ShardReplica implements StateMachine {
+  final int shard;
+  final ShardHost host;
+  final EventLoop loop;
+  private final long randomSeed;
+  private volatile FactStore store;
+  private volatile @Nullable ConsensusGroup group;
+  private volatile @Nullable ShardLeader leader;
+  private volatile Members members;
+  private volatile boolean isCaughtUp;
+  private long appliedIndex;
+
+  public ShardReplica(
+      int shard, List<Integer> replicas, ShardHost host, EventLoop loop, long randomSeed) {
+    this.shard = shard;
+    this.host = host;
+    this.loop = loop;
+    this.randomSeed = randomSeed;
+    this.members = new Members(replicas, List.of());
+    this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
+  }
+
+  public void open(ConsensusFactory factory, int preferredLeader) {
+    // Opened on the loop, so that group is set before the first callback.
+    loop.execute(
+        () ->
+            group =
+                factory.openGroup(
+                    LeaderDirectory.getGroupId(shard), members, preferredLeader, this, loop));
+  }
+
+  ConsensusGroup getGroup() {
+    return Objects.requireNonNull(group);
+  }
+
+  public long getVotingTerm() {
+    ConsensusGroup opened = group;
+    return opened == null ? ConsensusGroup.RECOVERING : opened.getVotingTerm();
+  }
+
+  /** Returns null until the replica has caught up. */
+  public @Nullable FactStore getStore() {
+    return isCaughtUp ? store : null;
+  }
+
+  public @Nullable Leadership getLeadership() {
+    ShardLeader current = leader;
+    return current == null
+        ? null
+        : Leadership.newBuilder()
+            .setGroupId(LeaderDirectory.getGroupId(shard))
+            .setTerm(current.term)
+            .addAllVoters(members.voters())
+            .setSweptRevision(store.getSweptRevision())
+            .build();
+  }
+
+  /** Runs {@code action} on the shard loop if this replica leads. */
+  public void runAsLeader(Consumer<ShardLeader> action) {
+    runAsLeader(action, () -> {});
+  }
+
+  /** Runs {@code action} on the shard loop if this replica leads, otherwise {@code onNotLeader}. */
+  public void runAsLeader(Consumer<ShardLeader> action, Runnable onNotLeader) {
+    if (leader == null) {
+      onNotLeader.run();
+      return;
+    }
+    loop.execute(
+        () -> {
+          ShardLeader current = leader;
+          if (current == null) {
+            onNotLeader.run();
+          } else {
+            action.accept(current);
+          }
+        });
+  }
+
+  /**
+   * Runs {@code action} on the shard loop after a barrier and a leadership check that both start
+   * after this call. Otherwise calls {@code onRefusal}, on any thread.
+   */
+  public void runAsConfirmedLeader(
+      Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+    ShardLeader claimant = leader;
+    if (claimant == null) {
+      onRefusal.accept(createNotLeaderError(shard));
+      return;
+    }
+    Runnable confirmed =
+        () -> {
+          if (leader == claimant) {
+            action.accept(claimant);
+          } else {
+            onRefusal.accept(createNotLeaderError(shard));
+          }
+        };
+    host.getBarrier()
+        .awaitAsLeader(
+            new Barrier.LeaderClaim(shard, claimant.term, members.voters()),
+            () -> loop.execute(confirmed),
+            onRefusal);
+  }
+
+  public static RequestException createNotLeaderError(int shard) {
+    return new RequestException(
+        ErrorCode.ERROR_CODE_UNAVAILABLE, "shard " + shard + " has no reachable leader");
+  }
+
+  /** Hands leadership over unless that would interrupt many repairs. */
+  public void transferLeadershipIfIdle(int nodeId) {
+    runAsLeader(
+        current -> {
+          if (current.isNearlyIdle()) {
+            getGroup().transferLeadership(nodeId);
+          }
+        });
+  }
+
+  public CompletableFuture<ShardStatus> getStatus() {
+    return CompletableFuture.supplyAsync(this::buildStatus, loop);
+  }
+
+  private ShardStatus buildStatus() {
+    ShardLeader current = leader;
+    ShardStatus.Builder status =
+        ShardStatus.newBuilder()
+            .setShard(shard)
+            .setReplica(RootReplica.describeReplica(getGroup(), current != null, appliedIndex))
+            .setFactCount(store.getTable().getSize())
+            .setMemoryBytes(store.getMemoryBytes())
+            .setOutboxBytes(store.getOutbox().getByteCount())
+            .setOutboxQuotaBytes(host.getConfig().outboxQuotaBytes())
+            .setLastVersion(store.getOutbox().getLastVersion());
+    return current == null ? status.build() : status.setLeader(current.getStatus()).build();
+  }
+
+  @Override
+  public void applyEntry(long logIndex, long term, byte[] payload) {
+    appliedIndex = logIndex;
+    ShardLeader current = leader;
+    if (ShardEntry.apply(payload, term, store) && current != null && current.term == term) {
+      current.log.onEntryApplied();
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    ShardLeader started = new ShardLeader(this, store, term, randomSeed + term);
+    leader = started;
+    started.start();
+    host.announceLeadership();
+  }
+
+  @Override
+  public void onLeaderStop() {
+    ShardLeader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.stop();
+      host.announceLeadership();
+    }
+  }
+
+  @Override
+  public void onMembersChange(Members members) {
+    this.members = members;
+  }
+
+  @Override
+  public void onCaughtUp() {
+    isCaughtUp = true;
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return store.captureSnapshot();
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    FactStore loaded =
+        FactStore.readSnapshot(input, host.getEvidence(), host.createNoticeLog(shard));
+    return () -> {
+      onLeaderStop();
+      store.destroy();
+      store = loaded;
+    };
+  }
+}

@@ -1,0 +1,228 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns evidence changes into repair tasks, in bounded steps. A full scan builds the reverse index
+ * and finds what is already stale. Lookups never depend on it: they check closures themselves.
+ */
+final class StaleFinder {
+  private static final int STEP_SIZE = 1024;
+
+  // The keys of a larger revision share one lane, and are not coalesced.
+  private static final int MAX_LANES_PER_REVISION = 1024;
+
+  /** A revision whose dependents are being checked. */
+  private static final class Job {
+    final long revision;
+    final long[] changedHashes;
+    final IntArrayList candidateTags = new IntArrayList();
+    int nextChange;
+    long cause;
+
+    Job(long revision, long[] changedHashes) {
+      this.revision = revision;
+      this.changedHashes = changedHashes;
+    }
+  }
+
+  /** The tables that a scan reads, in order. */
+  private enum ScanPhase {
+    ROOT_ROWS,
+    SEGMENTS,
+    FACTS,
+    DONE
+  }
+
+  private final ShardLeader leader;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private final LongArrayList hashes = new LongArrayList();
+  private ReverseIndex factIndex = new ReverseIndex(0);
+  private ReverseIndex segmentIndex = new ReverseIndex(0);
+  private ScanPhase scanPhase = ScanPhase.DONE;
+  private long scanCursor;
+  private long receivedRevision;
+  private int scanGeneration;
+  private boolean isAwaitingLog;
+  private boolean isStepQueued;
+
+  StaleFinder(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  boolean isScanning() {
+    return scanPhase != ScanPhase.DONE;
+  }
+
+  /** Unless {@link #isScanning}, every fact that is stale at this revision has a task. */
+  long getProcessedRevision() {
+    return jobs.stream().mapToLong(job -> job.revision - 1).min().orElse(receivedRevision);
+  }
+
+  /** Rebuilds the index, and checks every fact at or after the table's present revision. */
+  void startScan() {
+    receivedRevision = Math.max(receivedRevision, leader.evidence.getRevision());
+    factIndex = new ReverseIndex(8L * leader.store.getTable().getSize());
+    segmentIndex = new ReverseIndex(0);
+    scanPhase = ScanPhase.ROOT_ROWS;
+    scanCursor = 0;
+    // Pending facts and segments may reach their tables behind the cursor.
+    isAwaitingLog = true;
+    int generation = ++scanGeneration;
+    leader.log.afterApplied(
+        () -> {
+          isAwaitingLog &= generation != scanGeneration;
+          queueStep();
+        },
+        () -> {});
+  }
+
+  void tick() {
+    if (!isScanning() && (factIndex.isMostlyObsolete() || segmentIndex.isMostlyObsolete())) {
+      startScan();
+    }
+  }
+
+  void onRevision(long revision, long[] changedHashes) {
+    receivedRevision = Math.max(receivedRevision, revision);
+    if (changedHashes.length > 0) {
+      jobs.addFirst(new Job(revision, changedHashes));
+      runJobs();
+    }
+  }
+
+  void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
+    factIndex.update(hash, previous, next);
+  }
+
+  void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {
+    segmentIndex.update(segmentId, previous, next);
+  }
+
+  private void queueStep() {
+    if (!isStepQueued && (!jobs.isEmpty() || (isScanning() && !isAwaitingLog))) {
+      isStepQueued = true;
+      leader.execute(
+          () -> {
+            isStepQueued = false;
+            if (isScanning() && !isAwaitingLog) {
+              scanPage();
+            }
+            runJobs();
+          });
+    }
+  }
+
+  /** Jobs take turns, so a small change is not queued behind a storm. */
+  private void runJobs() {
+    for (int budget = STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
+      Job job = jobs.remove();
+      for (; budget > 0 && !isFinished(job); budget--) {
+        if (job.candidateTags.isEmpty()) {
+          beginChange(job, job.changedHashes[job.nextChange++]);
+        } else {
+          hashes.clear();
+          leader.store.getTable().collectByTag(job.candidateTags.popInt(), hashes);
+          for (int index = 0; index < hashes.size(); index++) {
+            leader.tasks.checkFact(hashes.getLong(index), job.cause);
+          }
+        }
+      }
+      if (!isFinished(job)) {
+        jobs.add(job);
+      }
+    }
+    queueStep();
+  }
+
+  private static boolean isFinished(Job job) {
+    return job.candidateTags.isEmpty() && job.nextChange == job.changedHashes.length;
+  }
+
+  private void beginChange(Job job, long keyHash) {
+    boolean isSmall = job.changedHashes.length <= MAX_LANES_PER_REVISION;
+    job.cause = isSmall ? keyHash : Lane.BULK_CAUSE;
+    leader.queue.recordChange(keyHash);
+    if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {
+      leader.workers.onFunctionChange(keyHash);
+      startScan();
+      return;
+    }
+    if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
+      leader.definitions.absorbRootRow(keyHash);
+      leader.tasks.checkFact(keyHash, job.cause);
+    }
+    factIndex.collectOwnerTags(keyHash, job.candidateTags);
+    IntArrayList segmentTags = new IntArrayList();
+    segmentIndex.collectOwnerTags(keyHash, segmentTags);
+    if (!segmentTags.isEmpty()) {
+      collectSegmentOwners(segmentTags, job.candidateTags);
+    }
+  }
+
+  /** Finds the facts that refer to the segments with these tags, or to their ancestors. */
+  private void collectSegmentOwners(IntArrayList tags, IntArrayList factTags) {
+    IntOpenHashSet seenTags = new IntOpenHashSet();
+    while (!tags.isEmpty()) {
+      int tag = tags.popInt();
+      if (seenTags.add(tag)) {
+        // Postings use only the tag, so pending segments need no table entry.
+        long segmentId = (long) tag << 32;
+        factIndex.collectOwnerTags(segmentId, factTags);
+        segmentIndex.collectOwnerTags(segmentId, tags);
+      }
+    }
+  }
+
+  private void scanPage() {
+    LongArrayList page = new LongArrayList();
+    switch (scanPhase) {
+      case ROOT_ROWS -> {
+        scanCursor = leader.evidence.collectPage(KeyHash.FACT, scanCursor, STEP_SIZE, page);
+        page.forEach(leader.definitions::absorbRootRow);
+      }
+      case SEGMENTS -> {
+        RecordTable segments = leader.store.getSegments().getTable();
+        scanCursor = segments.collectPage(scanCursor, STEP_SIZE / 8, page);
+        for (long segmentId : page) {
+          byte[] encoding = segments.get(segmentId);
+          indexSegment(segmentId, null, encoding == null ? null : new Closure(encoding, 0));
+        }
+      }
+      case FACTS -> {
+        scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE, page);
+        page.forEach(this::scanFact);
+      }
+      case DONE -> throw new IllegalStateException("no scan is running");
+    }
+    if (scanCursor == 0) {
+      scanPhase =
+          switch (scanPhase) {
+            case ROOT_ROWS -> ScanPhase.SEGMENTS;
+            case SEGMENTS -> ScanPhase.FACTS;
+            case FACTS, DONE -> ScanPhase.DONE;
+          };
+    }
+  }
+
+  private void scanFact(long hash) {
+    FactRecord record = leader.log.getLatest(hash);
+    if (record == null) {
+      return;
+    }
+    indexFact(hash, null, record.getClosure());
+    Task task = leader.tasks.get(hash);
+    if (task != null && task.attempt != null) {
+      indexFact(hash, null, task.attempt.closure);
+    }
+    leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+  }
+}

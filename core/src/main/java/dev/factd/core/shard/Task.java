@@ -1,0 +1,86 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.InputRef;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The repair of one stale fact. It exists only in the leader's memory. */
+final class Task {
+  static final int NORMAL = 0;
+  static final int RECENTLY_READ = 1;
+  static final int AWAITED = 2;
+
+  enum State {
+    QUEUED,
+    WAITING,
+    LEASED,
+    BACKOFF,
+    NO_WORKER,
+    DONE
+  }
+
+  /** What the last unsuccessful run read. Its outcome holds until {@code closure} changes. */
+  static final class Attempt {
+    final Closure closure;
+
+    /** Input facts that the run asked for while they were not VALID. */
+    final LongSet requiredInputs;
+
+    int count;
+    int lostLeaseCount;
+    @Nullable String failure;
+
+    Attempt(Closure closure, LongSet requiredInputs) {
+      this.closure = closure;
+      this.requiredInputs = requiredInputs;
+    }
+  }
+
+  final long hash;
+  final Lane lane;
+  final int depth;
+  final long createdNanos;
+  final FunctionState function;
+  State state = State.DONE;
+  int priority;
+  int supersededCount;
+
+  /** Replaces the inputs of the stored record as the guess for the next run. */
+  @Nullable List<InputRef> hints;
+
+  @Nullable Attempt attempt;
+
+  /** The watches on input facts that no local replica had, by hash. */
+  @Nullable Long2ObjectMap<Watch> watches;
+
+  /** While WAITING: how many watches must still deliver. */
+  int blockedCount;
+
+  /** The task has waited too long for inputs that it may no longer read. */
+  boolean ignoresHints;
+
+  /** Set while LEASED. */
+  @Nullable ActiveLease lease;
+
+  /** Identifies the one timer that still counts. */
+  int timerGeneration;
+
+  Task(long hash, FunctionState function, int depth, Lane lane, long createdNanos) {
+    this.hash = hash;
+    this.function = function;
+    this.depth = depth;
+    this.lane = lane;
+    this.createdNanos = createdNanos;
+  }
+
+  @Nullable String getFailure() {
+    return attempt == null ? null : attempt.failure;
+  }
+
+  boolean requires(long inputHash) {
+    return attempt != null && attempt.requiredInputs.contains(inputHash);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.factd.core.shard;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.ShardMessage;
+import dev.factd.core.wire.WatchRequest;
+import dev.factd.core.wire.WatchUpdate;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayDeque;
+
+/**
+ * Tells other shard leaders when facts of this shard become VALID, or fail. It needs no barrier:
+ * the receiver checks each record, and checks it again when it commits.
+ */
+final class WatchServer {
+  private static final long REGISTRATION_NANOS = 3 * InputResolver.REFRESH_NANOS;
+  private static final int MAX_DEFERRED_COUNT = 4096;
+
+  private static final class Registration {
+    final byte[] key;
+    final IntArraySet shards = new IntArraySet(2);
+    int priority;
+    long refreshedNanos;
+
+    Registration(byte[] key) {
+      this.key = key;
+    }
+  }
+
+  private final ShardLeader leader;
+
+  // Least recently refreshed first.
+  private final Long2ObjectLinkedOpenHashMap<Registration> registrations =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final LongLinkedOpenHashSet changedHashes = new LongLinkedOpenHashSet();
+
+  // Requests from leaders whose evidence table is ahead. They would reject this node's answer.
+  private final ArrayDeque<ShardMessage> deferred = new ArrayDeque<>();
+
+  WatchServer(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  void receiveWatches(ShardMessage message) {
+    if (message.getRevision() > leader.evidence.getRevision()) {
+      if (deferred.size() < MAX_DEFERRED_COUNT) {
+        deferred.add(message);
+      }
+      return;
+    }
+    for (WatchRequest request : message.getWatchesList()) {
+      byte[] key = request.getKey().toByteArray();
+      long hash = KeyHash.of(KeyHash.FACT, key);
+      Registration registration = registrations.getAndMoveToLast(hash);
+      if (registration == null) {
+        registration = new Registration(key);
+        registrations.put(hash, registration);
+      }
+      registration.shards.add(message.getSourceShard());
+      registration.priority = Math.max(registration.priority, request.getPriority());
+      registration.refreshedNanos = leader.getTickNanos();
+      sendStatus(hash, registration, new int[] {message.getSourceShard()});
+    }
+  }
+
+  void onRevision() {
+    for (int count = deferred.size(); count > 0; count--) {
+      receiveWatches(deferred.remove());
+    }
+  }
+
+  /** The fact's record has applied, or its failure has changed. */
+  void onStatusChange(long hash) {
+    if (registrations.containsKey(hash) && changedHashes.add(hash) && changedHashes.size() == 1) {
+      leader.execute(this::sendChanges);
+    }
+  }
+
+  private void sendChanges() {
+    long[] hashes = changedHashes.toLongArray();
+    changedHashes.clear();
+    for (long hash : hashes) {
+      Registration registration = registrations.get(hash);
+      if (registration != null) {
+        sendStatus(hash, registration, registration.shards.toIntArray());
+      }
+    }
+  }
+
+  private void sendStatus(long hash, Registration registration, int[] shards) {
+    FactRecord stored = leader.store.get(hash);
+    FactRecord record = stored != null && stored.hasKey(registration.key) ? stored : null;
+    for (int shard : shards) {
+      ShardMessage.Builder draft =
+          leader.mail.openDraft(shard, record == null ? 0 : record.getBytes().length);
+      WatchUpdate.Builder update = WatchUpdate.newBuilder().setHash(hash);
+      if (leader.log.isPending(hash)) {
+        update.setStatus(InputStatus.INPUT_STATUS_PENDING);
+      } else if (record == null) {
+        update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
+      } else if (leader.store.isCurrent(record)) {
+        attachRecord(record, update, draft);
+        registration.shards.remove(shard);
+      } else {
+        describeRepair(hash, record, registration.priority, update);
+      }
+      draft.addUpdates(update);
+    }
+    if (registration.shards.isEmpty()) {
+      registrations.remove(hash);
+    }
+  }
+
+  private void attachRecord(
+      FactRecord record, WatchUpdate.Builder update, ShardMessage.Builder draft) {
+    update
+        .setStatus(InputStatus.INPUT_STATUS_VALID)
+        .setRecord(UnsafeByteOperations.unsafeWrap(record.getBytes()));
+    if (record.getClosure().getSegmentCount() > 0) {
+      leader
+          .store
+          .getSegments()
+          .visitSegments(
+              record.getClosure(),
+              segmentId -> !draft.containsSegments(segmentId),
+              (segmentId, encoding) -> {
+                leader.mail.addDraftBytes(encoding.length);
+                draft.putSegments(segmentId, UnsafeByteOperations.unsafeWrap(encoding));
+              });
+    }
+  }
+
+  private void describeRepair(
+      long hash, FactRecord record, int priority, WatchUpdate.Builder update) {
+    Task task = leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+    if (task == null) {
+      return;
+    }
+    leader.tasks.promote(task, priority);
+    Task.Attempt attempt = task.attempt;
+    if (attempt != null && attempt.failure != null) {
+      // A fact that failed through its own input passes on the original cause.
+      String prefix =
+          attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
+      update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
+    }
+  }
+
+  void tick(long now) {
+    while (!registrations.isEmpty()
+        && now - registrations.get(registrations.firstLongKey()).refreshedNanos
+            > REGISTRATION_NANOS) {
+      registrations.removeFirst();
+    }
+  }
+}

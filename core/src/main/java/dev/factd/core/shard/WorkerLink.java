@@ -1,0 +1,52 @@
+package dev.factd.core.shard;
+
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.WorkResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One leader's view of one worker stream. */
+final class WorkerLink {
+  private static final long MAX_LEASED_BYTES = 16 << 20;
+
+  final WorkerSession session;
+  final List<FunctionState.Offer> offers = new ArrayList<>();
+
+  /** By counter, oldest first. */
+  final Long2ObjectLinkedOpenHashMap<ActiveLease> leases = new Long2ObjectLinkedOpenHashMap<>();
+
+  final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
+
+  /** The size of the inputs attached to {@code leases}. */
+  long leasedBytes;
+
+  /** The worker lost leases by its silence, and gets none until it is heard after this time. */
+  long suspendedNanos;
+
+  boolean isSuspended;
+
+  WorkerLink(WorkerSession session) {
+    this.session = session;
+  }
+
+  boolean hasCapacity(int factor) {
+    return !isSuspended
+        && leases.size() < (long) factor * session.getCapacity()
+        && leasedBytes < MAX_LEASED_BYTES;
+  }
+
+  void listOffers() {
+    for (FunctionState.Offer offer : offers) {
+      offer.function.listOffer(offer);
+    }
+  }
+
+  void sendLeases(int shard, long term) {
+    if (unsentLeases.getLeasesCount() > 0) {
+      session.sink.sendResponse(
+          WorkResponse.newBuilder().addLeases(unsentLeases.setShard(shard).setTerm(term)).build());
+      unsentLeases.clear();
+    }
+  }
+}

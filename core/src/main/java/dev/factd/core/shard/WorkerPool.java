@@ -1,0 +1,118 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.RootRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.FunctionOffer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The connected workers and the functions that they offer. */
+final class WorkerPool {
+  private static final int DEFAULT_TIMEOUT_MILLIS = 300_000;
+
+  private final ShardLeader leader;
+  private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<FunctionState> functions =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  WorkerPool(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  Collection<WorkerLink> getLinks() {
+    return links.values();
+  }
+
+  Collection<FunctionState> getFunctions() {
+    return functions.values();
+  }
+
+  FunctionState getFunction(FactRecord record) {
+    FunctionState function = functions.get(record.getFunctionHash());
+    return function != null ? function : getFunction(record.getFunction());
+  }
+
+  private FunctionState getFunction(String name) {
+    long hash = KeyHash.of(KeyHash.FUNCTION, name);
+    FunctionState function = functions.get(hash);
+    if (function == null) {
+      function = new FunctionState(functions.size(), name, hash);
+      functions.put(hash, function);
+      refreshFunction(function);
+    }
+    return function;
+  }
+
+  void onFunctionChange(long hash) {
+    FunctionState function = functions.get(hash);
+    if (function != null) {
+      refreshFunction(function);
+    }
+  }
+
+  /** Reads the function's version again, and finds the workers that have it. */
+  void refreshFunction(FunctionState function) {
+    RootRecord row = leader.evidence.getRecord(function.hash);
+    function.version = EvidenceTable.getFunctionVersion(row);
+    function.revision = row == null ? 0 : row.version();
+    function.relistOffers();
+    if (function.workerCount > 0) {
+      List<Task> tasks = List.copyOf(function.tasksWithoutWorker);
+      function.tasksWithoutWorker.clear();
+      for (Task task : tasks) {
+        if (task.state == Task.State.NO_WORKER) {
+          leader.tasks.enqueue(task, false);
+        }
+      }
+    }
+    leader.scheduler.requestGrants();
+  }
+
+  void addWorker(WorkerSession session) {
+    if (links.containsKey(session)) {
+      return;
+    }
+    WorkerLink link = new WorkerLink(session);
+    links.put(session, link);
+    for (FunctionOffer announced : session.hello.getFunctionsList()) {
+      FunctionState function = getFunction(announced.getFunction());
+      long timeout = WorkerSession.toNanos(announced.getTimeoutMs(), DEFAULT_TIMEOUT_MILLIS);
+      FunctionState.Offer offer =
+          new FunctionState.Offer(
+              link, function, link.offers.size(), announced.getVersion(), timeout);
+      link.offers.add(offer);
+      // Each shard has its own order, so that the first few repairs go to different workers.
+      function.offers.add(leader.random.nextInt(function.offers.size() + 1), offer);
+      refreshFunction(function);
+    }
+  }
+
+  void removeWorker(WorkerSession session) {
+    WorkerLink link = links.remove(session);
+    if (link != null) {
+      for (FunctionState.Offer offer : link.offers) {
+        offer.function.offers.remove(offer);
+        refreshFunction(offer.function);
+      }
+      leader.leases.revokeAll(link);
+    }
+  }
+
+  void onCapacityChange(WorkerSession session) {
+    WorkerLink link = links.get(session);
+    if (link != null) {
+      link.listOffers();
+      leader.scheduler.requestGrants();
+    }
+  }
+
+  /** Returns the number of leases that all workers together accept from this shard. */
+  long getTotalCapacity() {
+    return links.keySet().stream().mapToLong(WorkerSession::getCapacity).sum();
+  }
+}

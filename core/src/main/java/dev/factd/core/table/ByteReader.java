@@ -1,0 +1,67 @@
+package dev.factd.core.table;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+
+/** Reads what {@link ByteWriter} wrote. The array is never modified, so slices may share it. */
+public final class ByteReader {
+  private final byte[] bytes;
+  private int position;
+
+  public ByteReader(byte[] bytes, int position) {
+    this.bytes = bytes;
+    this.position = position;
+  }
+
+  public static long readLongAt(byte[] bytes, int offset) {
+    return (long) ByteWriter.LONGS.get(bytes, offset);
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public boolean hasRemaining() {
+    return position < bytes.length;
+  }
+
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[position++];
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  public int readInt() {
+    return (int) readVarint();
+  }
+
+  public long readLong() {
+    return readLongAt(bytes, skip(Long.BYTES));
+  }
+
+  /** Advances by {@code count} bytes, and returns the offset of the first. */
+  public int skip(int count) {
+    int start = position;
+    if (count < 0 || count > bytes.length - start) {
+      throw new IndexOutOfBoundsException("count " + count + " at position " + start);
+    }
+    position += count;
+    return start;
+  }
+
+  public byte[] readBytes() {
+    int start = skip(readInt());
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  public ByteString readSlice() {
+    int count = readInt();
+    return UnsafeByteOperations.unsafeWrap(bytes, skip(count), count);
+  }
+}
