@@ -21,6 +21,7 @@ import dev.factd.cli.notices.WatchCommand;
 import dev.factd.cli.status.StatusCommand;
 import dev.factd.cli.transfer.ExportCommand;
 import dev.factd.cli.transfer.ImportCommand;
+import dev.factd.server.ServerCommand;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import picocli.CommandLine;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      ServerCommand.class,
       StatusCommand.class,
       PutCommand.class,
       GetCommand.class,

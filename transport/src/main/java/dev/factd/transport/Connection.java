@@ -11,6 +11,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,9 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private void verifyHello(Channel channel, Hello hello) throws IOException {
     SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
     if (sslHandler != null) {
-      PeerTls.verifySubject(sslHandler.engine().getSession(), hello.senderId());
+      PeerTls.verifySubject(
+          (X509Certificate) sslHandler.engine().getSession().getPeerCertificates()[0],
+          hello.senderId());
     }
     if (!hello.clusterId().equals(config.clusterId())) {
       onForeignHello(channel, hello);

@@ -3,7 +3,6 @@ package dev.factd.transport;
 import io.netty.handler.ssl.SslContext;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 
 /**
@@ -17,9 +16,10 @@ public record PeerTls(SslContext serverContext, SslContext clientContext) {
     return new X500Principal("CN=factd-node-" + nodeId);
   }
 
-  static void verifySubject(SSLSession session, int nodeId) throws SSLPeerUnverifiedException {
-    X500Principal subject =
-        ((X509Certificate) session.getPeerCertificates()[0]).getSubjectX500Principal();
+  /** Throws unless {@code certificate} belongs to {@code nodeId}. */
+  public static void verifySubject(X509Certificate certificate, int nodeId)
+      throws SSLPeerUnverifiedException {
+    X500Principal subject = certificate.getSubjectX500Principal();
     if (!subject.equals(getSubject(nodeId))) {
       throw new SSLPeerUnverifiedException(
           "the certificate's subject is " + subject + ", expected " + getSubject(nodeId));

@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * One-way messages between the nodes of a cluster. A node connects to each peer once for each lane,
  * and sends only on the connections that it opened. Any thread may call any method.
  */
-public final class PeerTransport implements AutoCloseable {
+public final class PeerTransport implements Closeable {
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
   /** Channels range from this to 255. Lower ones carry the handshake and heartbeats. */

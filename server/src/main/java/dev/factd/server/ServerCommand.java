@@ -1,0 +1,49 @@
+package dev.factd.server;
+
+import dev.factd.server.config.ConfigurationDefaults;
+import dev.factd.server.config.ServerOptions;
+import dev.factd.server.runtime.FatalErrors;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code factd server}. It has no shutdown sequence: everything acknowledged is already durable, so
+ * a signal ends the process at once, and every start takes the recovery path.
+ */
+@Command(
+    name = "server",
+    description = "Runs one node until the process gets a signal.",
+    sortOptions = false,
+    defaultValueProvider = ConfigurationDefaults.class)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ServerCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ServerOptions options;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      options.validate();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.haltProcess(error));
+    try (Server _ = Server.start(options)) {
+      new CountDownLatch(1).await();
+      return 0;
+    } catch (IOException | GeneralSecurityException e) {
+      // The message of a FileSystemException may be only a path.
+      String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
+      spec.commandLine().getErr().println("Cannot start node " + options.nodeId + ": " + cause);
+      return 1;
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package dev.factd.server.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.transport.Addresses;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options of {@code factd server}. A method throws IllegalArgumentException if one is invalid.
+ */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ServerOptions {
+  private static final int DEFAULT_SHARDS_PER_NODE = 4;
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+  private static final int MAX_GROUPS_PER_NODE = 16;
+  private static final int MAX_SHARD_COUNT = 1024;
+
+  @Option(
+      names = ConfigurationDefaults.FILE_OPTION,
+      paramLabel = "FILE",
+      description =
+          "A properties file whose keys are these options without dashes in front. The variable FACTD_NODE_ID overrides its key node-id, and a flag overrides both.")
+  @Nullable Path configurationFile;
+
+  @Option(names = "--node-id", required = true, paramLabel = "N", description = "This node's id.")
+  public int nodeId;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "Holds the logs and snapshots. It is created if it is missing.")
+  public Path dataDirectory;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      split = ",",
+      paramLabel = "NODE",
+      converter = NodeInfoConverter.class,
+      description =
+          "The nodes that founded the cluster, the same on every node, each as "
+              + NodeInfoConverter.SYNTAX
+              + ".")
+  List<NodeInfo> foundingNodes;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:CLIENT_PORT:PEER_PORT",
+      description = "The address of a node that joins later, and so is not in --nodes.")
+  @Nullable String address;
+
+  @Option(
+      names = "--cluster-id",
+      defaultValue = "factd",
+      paramLabel = "NAME",
+      description = "Nodes and data directories with another id are refused. Default: factd.")
+  public String clusterId;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "The shard count of a new cluster. Default: 4 for each node, or 3 with 5 replicas.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description =
+          "The replica count of a new cluster: 1, 3 or 5. Default: 3, or 1 with fewer nodes.")
+  @Nullable Integer replicaCount;
+
+  @Option(
+      names = "--outbox-quota-bytes",
+      paramLabel = "N",
+      defaultValue = "" + NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+      description =
+          "A shard's repairs stop at this size of unacknowledged notices. Default: 1 GiB.")
+  long outboxQuotaBytes;
+
+  @Option(
+      names = "--sweep-interval-ms",
+      paramLabel = "N",
+      defaultValue = "" + NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+      description = "How often tombstones are dropped. Default: 60000.")
+  long sweepIntervalMillis;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description =
+          "The address to listen on. Default: loopback. Any other requires --security-directory or --insecure.")
+  @Nullable String bindHost;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Serves the HTTP API, /metrics, /livez and /readyz. Default: no HTTP.")
+  public @Nullable Integer httpPort;
+
+  @Option(
+      names = "--http-allowed-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "More names for the Host header, which a node without tokens checks.")
+  List<String> httpAllowedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--security-directory",
+      paramLabel = "DIR",
+      description =
+          "This node's directory from 'factd credentials generate'. Turns on TLS and tokens.")
+  public @Nullable Path securityDirectory;
+
+  @Option(
+      names = "--insecure",
+      description = "Permits listening beyond loopback without TLS and tokens.")
+  boolean isInsecure;
+
+  @Option(
+      names = "--trust-disk",
+      description =
+          "Recovery, for one start: rejoins without hearing from the other replicas. Loses acknowledged writes if this disk is old.")
+  public boolean isDiskTrusted;
+
+  @Option(
+      names = "--force-members",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "Recovery from a lost majority, for one start of all listed nodes: every group drops its other members. May lose acknowledged writes.")
+  public Set<Integer> survivorIds = new HashSet<>();
+
+  @Option(
+      names = "--enable-fault-injection",
+      description = "For tests: injects the faults in <data directory>/../faults-<id>.properties.")
+  public boolean isFaultInjectionEnabled;
+
+  /** Checks every option, before anything is created. */
+  public void validate() {
+    checkArgument(
+        clusterId.matches("[\\w.-]{1,64}"),
+        "--cluster-id must be 1 to 64 letters, digits, '.', '_' or '-', but is '%s'",
+        clusterId);
+    checkArgument(
+        httpPort == null || (httpPort >= 1 && httpPort <= 65_535),
+        "--http-port must be from 1 to 65535, but is %s",
+        httpPort);
+    checkArgument(
+        survivorIds.isEmpty() || survivorIds.contains(nodeId),
+        "--force-members must include this node's id %s",
+        nodeId);
+    checkArgument(
+        !isInsecure || securityDirectory == null,
+        "--insecure and --security-directory exclude each other");
+    Set<Object> seenValues = new HashSet<>();
+    for (NodeInfo node : foundingNodes) {
+      for (Object value : List.of(node.getId(), node.getClientAddress(), node.getPeerAddress())) {
+        checkArgument(seenValues.add(value), "--nodes has the id or address %s twice", value);
+      }
+    }
+    createNodeConfig();
+    resolveBindAddress();
+  }
+
+  public NodeInfo getOwnNode() {
+    NodeInfo founder =
+        foundingNodes.stream().filter(node -> node.getId() == nodeId).findAny().orElse(null);
+    if (founder != null) {
+      checkArgument(
+          address == null, "--address is not allowed, because node %s is in --nodes", nodeId);
+      return founder;
+    }
+    checkArgument(
+        address != null,
+        "--node-id %s is not in --nodes; a node that joins later needs --address",
+        nodeId);
+    return NodeInfoConverter.parseNode(nodeId + "=" + address);
+  }
+
+  public NodeConfig createNodeConfig() {
+    int nodeCount = foundingNodes.size();
+    int replicas =
+        Objects.requireNonNullElse(
+            replicaCount, nodeCount < DEFAULT_REPLICA_COUNT ? 1 : DEFAULT_REPLICA_COUNT);
+    checkArgument(
+        List.of(1, 3, 5).contains(replicas) && replicas <= nodeCount,
+        "--replicas must be 1, 3 or 5, and at most the node count %s, but is %s",
+        nodeCount,
+        replicas);
+    // Every node also replicates the root group.
+    int shardsPerNode = Math.min(DEFAULT_SHARDS_PER_NODE, (MAX_GROUPS_PER_NODE - 1) / replicas);
+    int shards = Objects.requireNonNullElse(shardCount, nodeCount * shardsPerNode);
+    checkArgument(
+        shards >= 1 && shards <= MAX_SHARD_COUNT,
+        "--shards must be from 1 to %s, but is %s",
+        MAX_SHARD_COUNT,
+        shards);
+    checkArgument(
+        outboxQuotaBytes > 0, "--outbox-quota-bytes must be positive, but is %s", outboxQuotaBytes);
+    checkArgument(
+        sweepIntervalMillis > 0,
+        "--sweep-interval-ms must be positive, but is %s",
+        sweepIntervalMillis);
+    return new NodeConfig(
+        nodeId, foundingNodes, shards, replicas, outboxQuotaBytes, sweepIntervalMillis);
+  }
+
+  /** Returns the address of all listening sockets. */
+  public InetAddress resolveBindAddress() {
+    String host = Objects.requireNonNullElse(bindHost, getOwnHost());
+    InetAddress resolved;
+    try {
+      resolved = InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException("cannot resolve the host '" + host + "'", e);
+    }
+    if (!resolved.isLoopbackAddress()) {
+      checkArgument(
+          bindHost != null,
+          "this node's host %s is not a loopback address; pass --bind to listen beyond loopback",
+          host);
+      checkArgument(
+          securityDirectory != null || isInsecure,
+          "refusing to listen on %s without TLS and tokens; pass --security-directory (see 'factd credentials generate') or --insecure",
+          host);
+    }
+    return resolved;
+  }
+
+  /** Returns the names, besides IP addresses, that an HTTP request without a token may address. */
+  public List<String> getHttpHosts() {
+    List<String> hosts = new ArrayList<>(httpAllowedHosts);
+    hosts.addAll(List.of("localhost", getOwnHost()));
+    return hosts;
+  }
+
+  private String getOwnHost() {
+    return Addresses.parseAddress(getOwnNode().getClientAddress()).getHostString();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.factd.server.grpc;
+
+import static java.util.Map.entry;
+
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.server.security.AccessDeniedException;
+import dev.factd.server.security.Authorizer;
+import dev.factd.server.security.Role;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
+import java.util.Map;
+
+/** Checks the token of every call but the health check, before any request is read. */
+final class AuthorizationInterceptor implements ServerInterceptor {
+  /** The permission of the current call. */
+  static final Context.Key<Authorizer.Grant> GRANT = Context.key("grant");
+
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** A method that is not listed requires {@link Role#ADMIN}. */
+  private static final Map<String, Role> ROLES =
+      Map.ofEntries(
+          mapMethod(FactdGrpc.getGetMethod(), Role.READER),
+          mapMethod(FactdGrpc.getLookupMethod(), Role.READER),
+          mapMethod(FactdGrpc.getStreamLookupsMethod(), Role.READER),
+          mapMethod(FactdGrpc.getExplainMethod(), Role.READER),
+          mapMethod(FactdGrpc.getScanFactsMethod(), Role.READER),
+          mapMethod(FactdGrpc.getScanEvidenceMethod(), Role.READER),
+          mapMethod(FactdGrpc.getGetTopologyMethod(), Role.READER),
+          mapMethod(FactdGrpc.getGetNodeStatusMethod(), Role.READER),
+          mapMethod(FactdGrpc.getWriteMethod(), Role.WRITER),
+          mapMethod(FactdGrpc.getStreamWritesMethod(), Role.WRITER),
+          mapMethod(FactdGrpc.getDefineMethod(), Role.WRITER),
+          mapMethod(FactdGrpc.getWorkMethod(), Role.WORKER),
+          mapMethod(FactdGrpc.getSubscribeMethod(), Role.SUBSCRIBER),
+          mapMethod(FactdGrpc.getUnsubscribeMethod(), Role.SUBSCRIBER),
+          mapMethod(FactdGrpc.getConsumeMethod(), Role.SUBSCRIBER),
+          entry("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Role.READER));
+
+  private final Authorizer authorizer;
+
+  AuthorizationInterceptor(Authorizer authorizer) {
+    this.authorizer = authorizer;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+    if (HealthGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+      return next.startCall(call, headers);
+    }
+    try {
+      Authorizer.Grant grant =
+          authorizer.authorize(
+              headers.get(AUTHORIZATION),
+              ROLES.getOrDefault(method.getFullMethodName(), Role.ADMIN));
+      return Contexts.interceptCall(Context.current().withValue(GRANT, grant), call, headers, next);
+    } catch (AccessDeniedException e) {
+      call.close(toStatus(e), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+
+  static Status toStatus(AccessDeniedException denial) {
+    return (denial.isAuthenticated() ? Status.PERMISSION_DENIED : Status.UNAUTHENTICATED)
+        .withDescription(denial.getMessage());
+  }
+
+  private static Map.Entry<String, Role> mapMethod(MethodDescriptor<?, ?> method, Role role) {
+    return entry(method.getFullMethodName(), role);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.factd.server.grpc;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.Session;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanEvidenceResponse;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import dev.factd.server.runtime.FatalErrors;
+import io.grpc.stub.StreamObserver;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The gRPC API over a node's handlers. Each call runs on its connection's I/O loop. */
+final class FactdService extends FactdGrpc.FactdImplBase {
+  private final NodeApi node;
+  private final ThreadLocal<Executor> connectionLoop;
+
+  FactdService(NodeApi node, EventExecutorGroup ioLoops) {
+    this.node = node;
+    this.connectionLoop = ThreadLocal.withInitial(() -> findCurrentLoop(ioLoops));
+  }
+
+  @Override
+  public void write(WriteRequest request, StreamObserver<WriteResponse> observer) {
+    sendResult(node.write(request), observer);
+  }
+
+  @Override
+  public void get(GetRequest request, StreamObserver<GetResponse> observer) {
+    sendResult(node.getEvidence(request), observer);
+  }
+
+  @Override
+  public void define(DefineRequest request, StreamObserver<DefineResponse> observer) {
+    sendResult(node.define(request), observer);
+  }
+
+  @Override
+  public void lookup(LookupRequest request, StreamObserver<LookupResponse> observer) {
+    sendResult(LookupCollector.lookupAll(node, request, getLookupExecutor()), observer);
+  }
+
+  @Override
+  public void explain(ExplainRequest request, StreamObserver<ExplainResponse> observer) {
+    sendResult(node.explain(request), observer);
+  }
+
+  @Override
+  public void scanFacts(ScanFactsRequest request, StreamObserver<ScanFactsResponse> observer) {
+    sendResult(node.scanFacts(request), observer);
+  }
+
+  @Override
+  public void scanEvidence(
+      ScanEvidenceRequest request, StreamObserver<ScanEvidenceResponse> observer) {
+    sendResult(node.scanEvidence(request), observer);
+  }
+
+  @Override
+  public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+    sendResult(node.subscribe(request), observer);
+  }
+
+  @Override
+  public void unsubscribe(
+      UnsubscribeRequest request, StreamObserver<UnsubscribeResponse> observer) {
+    sendResult(node.unsubscribe(request), observer);
+  }
+
+  @Override
+  public void getTopology(GetTopologyRequest request, StreamObserver<Topology> observer) {
+    sendResult(node.getTopology(), observer);
+  }
+
+  @Override
+  public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeStatus> observer) {
+    sendResult(node.getStatus(), observer);
+  }
+
+  @Override
+  public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> observer) {
+    return new ResponseStream<>(
+            observer,
+            connectionLoop.get(),
+            WriteRequests::getRequestsCount,
+            WriteResponses::getResponsesCount)
+        .open(sink -> new StatelessSession<>(requests -> submitWrites(requests, sink)));
+  }
+
+  @Override
+  public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> observer) {
+    Executor executor = getLookupExecutor();
+    var stream =
+        new ResponseStream<>(
+            observer,
+            connectionLoop.get(),
+            LookupRequest::getKeysCount,
+            LookupResponse::getResultsCount);
+    return stream.open(
+        _ -> new StatelessSession<>(request -> submitLookup(request, executor, stream)));
+  }
+
+  @Override
+  public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> observer) {
+    return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get())
+        .open(node::openWorkSession);
+  }
+
+  @Override
+  public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
+    return new ResponseStream<ConsumeRequest, ConsumeResponse>(observer, connectionLoop.get())
+        .open(node::openConsumeSession);
+  }
+
+  private void submitWrites(WriteRequests requests, Session.Sink<WriteResponses> sink) {
+    for (WriteRequest request : requests.getRequestsList()) {
+      long sequence = request.getId().getSequence();
+      var _ =
+          node.write(request)
+              .whenComplete(
+                  (response, failure) -> {
+                    WriteResponse.Builder result =
+                        failure == null
+                            ? response.toBuilder()
+                            : WriteResponse.newBuilder().setError(Errors.toDetail(failure));
+                    sink.sendResponse(
+                        WriteResponses.newBuilder()
+                            .addResponses(result.setSequence(sequence))
+                            .build());
+                  });
+    }
+  }
+
+  private void submitLookup(
+      LookupRequest request, Executor executor, ResponseStream<?, LookupResponse> stream) {
+    if (request.getKeysCount() > Limits.MAX_BATCH_COUNT) {
+      stream.fail(LookupCollector.createKeyCountError(request));
+    } else {
+      node.lookup(
+          request,
+          executor,
+          response ->
+              stream.sendResponse(stream.isCongested() ? refuseResults(response) : response));
+    }
+  }
+
+  /** A burst of large values then costs the client retries of some keys, and not its stream. */
+  private static LookupResponse refuseResults(LookupResponse response) {
+    LookupResponse.Builder refusals = LookupResponse.newBuilder();
+    for (LookupResult result : response.getResultsList()) {
+      refusals.addResults(
+          LookupResult.newBuilder()
+              .setId(result.getId())
+              .setErrorCode(ErrorCode.ERROR_CODE_OVERLOADED)
+              .setMessage("too many unread results"));
+    }
+    return refusals.build();
+  }
+
+  /** Serializes the response on the connection's loop, not on the loop that completed it. */
+  private <R> void sendResult(CompletableFuture<R> result, StreamObserver<R> observer) {
+    var _ =
+        result.whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                observer.onNext(response);
+                observer.onCompleted();
+              } else {
+                observer.onError(Errors.toStatus(failure).asRuntimeException());
+              }
+            },
+            connectionLoop.get());
+  }
+
+  private Executor getLookupExecutor() {
+    return FatalErrors.haltOnFailure(connectionLoop.get());
+  }
+
+  private static EventExecutor findCurrentLoop(EventExecutorGroup ioLoops) {
+    for (EventExecutor loop : ioLoops) {
+      if (loop.inEventLoop()) {
+        return loop;
+      }
+    }
+    throw new IllegalStateException("the call does not run on an I/O loop");
+  }
+
+  private record StatelessSession<Q>(Consumer<Q> handler) implements Session<Q> {
+    @Override
+    public void receiveRequest(Q request) {
+      handler.accept(request);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,89 @@
+package dev.factd.server.grpc;
+
+import com.google.common.base.Throwables;
+import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.Limits;
+import dev.factd.server.metrics.HealthProbe;
+import dev.factd.server.security.Authorizer;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The client port. Handlers never block, so they run on its I/O threads. */
+public final class GrpcServer implements Closeable {
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
+  /** Together, these end the streams of a dead client after 45 s, and outlast a long pause. */
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 15;
+
+  private static final int KEEPALIVE_TIMEOUT_SECONDS = 30;
+
+  private final EventLoopGroup ioLoops =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+          new DefaultThreadFactory("client-io"),
+          NioIoHandler.newFactory());
+  private final InetSocketAddress address;
+  private final Server server;
+
+  /**
+   * @param sslContext null for plaintext
+   */
+  public GrpcServer(
+      InetSocketAddress address,
+      NodeApi node,
+      Authorizer authorizer,
+      @Nullable SslContext sslContext) {
+    this.address = address;
+    server =
+        NettyServerBuilder.forAddress(address)
+            .channelType(NioServerSocketChannel.class)
+            .bossEventLoopGroup(ioLoops)
+            .workerEventLoopGroup(ioLoops)
+            .directExecutor()
+            .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .sslContext(sslContext)
+            .addService(new FactdService(node, ioLoops))
+            .addService(new HealthService(new HealthProbe(node)))
+            .addService(ProtoReflectionServiceV1.newInstance())
+            .intercept(new AuthorizationInterceptor(authorizer))
+            .build();
+  }
+
+  public void start() throws IOException {
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen for clients on %s: %s"
+              .formatted(address, Throwables.getRootCause(e).getMessage()),
+          e);
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+    ioLoops.shutdownGracefully(50, 5_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.factd.server.grpc;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.RequestException;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Collects the results of one lookup into one response, in request order. Thread-safe. */
+public final class LookupCollector {
+  private final CompletableFuture<LookupResponse> future = new CompletableFuture<>();
+  private final long firstId;
+  private final LookupResult[] results;
+  private int resultCount;
+  private long byteCount;
+
+  private LookupCollector(LookupRequest request) {
+    firstId = request.getFirstId();
+    results = new LookupResult[request.getKeysCount()];
+  }
+
+  /** Like {@link NodeApi#lookup}, with a single response. */
+  public static CompletableFuture<LookupResponse> lookupAll(
+      NodeApi node, LookupRequest request, Executor executor) {
+    if (request.getKeysCount() == 0) {
+      return CompletableFuture.completedFuture(LookupResponse.getDefaultInstance());
+    }
+    if (request.getKeysCount() > Limits.MAX_BATCH_COUNT) {
+      return CompletableFuture.failedFuture(createKeyCountError(request));
+    }
+    LookupCollector collector = new LookupCollector(request);
+    node.lookup(request, executor, collector::addResults);
+    return collector.future;
+  }
+
+  /** One REFUSED result for each key would be far larger than such a request. */
+  static RequestException createKeyCountError(LookupRequest request) {
+    return new RequestException(
+        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+        "the lookup has %d keys, but the limit is %d"
+            .formatted(request.getKeysCount(), Limits.MAX_BATCH_COUNT));
+  }
+
+  private synchronized void addResults(LookupResponse response) {
+    for (LookupResult result : response.getResultsList()) {
+      byteCount +=
+          CodedOutputStream.computeMessageSize(LookupResponse.RESULTS_FIELD_NUMBER, result);
+      if (byteCount > Limits.MAX_MESSAGE_BYTES) {
+        future.completeExceptionally(
+            new RequestException(
+                ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                "the results exceed " + Limits.MAX_MESSAGE_BYTES + " bytes; request fewer keys"));
+        return;
+      }
+      results[(int) (result.getId() - firstId)] = result;
+      resultCount++;
+    }
+    if (resultCount == results.length) {
+      future.complete(LookupResponse.newBuilder().addAllResults(Arrays.asList(results)).build());
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.factd.server.grpc;
+
+import com.google.protobuf.Message;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Session;
+import dev.factd.server.security.AccessDeniedException;
+import dev.factd.server.security.Authorizer;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a bidirectional call to a {@link Session}. Any thread may call the sink; all else runs
+ * on the connection's loop.
+ *
+ * <p>Responses have only repeated fields, so those that are queued together are merged into one
+ * message. While the client does not read, no request is read either. The stream ends if the
+ * responses to requests that were already read exceed {@link #MAX_UNSENT_BYTES}.
+ */
+final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
+  static final long MAX_UNSENT_BYTES = 128 << 20;
+  static final int MAX_MERGED_BYTES = 1 << 20;
+
+  private final ServerCallStreamObserver<R> call;
+  private final Executor loop;
+  private final ToIntFunction<Q> countExpectedResults;
+  private final ToIntFunction<R> countResults;
+  private final Queue<R> submittedResponses = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final AtomicLong unsentByteCount = new AtomicLong();
+  private final Runnable flushTask = this::flushResponses;
+  private final Queue<R> unsentResponses = new ArrayDeque<>();
+  private @Nullable Session<Q> session;
+
+  private long outstandingResultCount;
+  private boolean isReadPending;
+  private boolean isHalfClosed;
+  private boolean isClosed;
+
+  /** Once a response has been dropped, so are all later ones, and the stream ends. */
+  private volatile boolean isOverflowed;
+
+  /** After the client's last request, the call completes when all expected results are sent. */
+  ResponseStream(
+      StreamObserver<R> observer,
+      Executor loop,
+      ToIntFunction<Q> countExpectedResults,
+      ToIntFunction<R> countResults) {
+    this.call = (ServerCallStreamObserver<R>) observer;
+    this.loop = loop;
+    this.countExpectedResults = countExpectedResults;
+    this.countResults = countResults;
+  }
+
+  /** The call completes right after the client's last request. */
+  ResponseStream(StreamObserver<R> observer, Executor loop) {
+    this(observer, loop, _ -> 0, _ -> 0);
+  }
+
+  /** Opens the session, and returns the observer of the call's requests. */
+  StreamObserver<Q> open(Function<Session.Sink<R>, Session<Q>> sessionFactory) {
+    call.disableAutoRequest();
+    call.setOnReadyThreshold(MAX_MERGED_BYTES);
+    call.setOnReadyHandler(this::sendUnsentResponses);
+    call.setOnCancelHandler(this::closeSession);
+    // gRPC closes the call itself after a malformed request.
+    call.setOnCloseHandler(this::closeSession);
+    Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
+    Session<Q> openedSession = sessionFactory.apply(this);
+    session = openedSession;
+    readNextRequest();
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Q request) {
+        isReadPending = false;
+        try {
+          grant.checkNotRevoked();
+        } catch (AccessDeniedException e) {
+          closeWithStatus(AuthorizationInterceptor.toStatus(e));
+        }
+        if (!isClosed) {
+          outstandingResultCount += countExpectedResults.applyAsInt(request);
+          openedSession.receiveRequest(request);
+          sendUnsentResponses();
+        }
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        closeSession();
+      }
+
+      @Override
+      public void onCompleted() {
+        isHalfClosed = true;
+        // As a task, this follows a failure that the last request has caused.
+        loop.execute(flushTask);
+      }
+    };
+  }
+
+  @Override
+  public void sendResponse(R response) {
+    long previousByteCount = unsentByteCount.getAndAdd(response.getSerializedSize());
+    if (previousByteCount > MAX_UNSENT_BYTES) {
+      isOverflowed = true;
+    }
+    if (!isOverflowed) {
+      submittedResponses.add(response);
+    }
+    if (isFlushScheduled.compareAndSet(false, true)) {
+      loop.execute(flushTask);
+    }
+  }
+
+  @Override
+  public void fail(RequestException error) {
+    loop.execute(() -> closeWithStatus(Errors.toStatus(error)));
+  }
+
+  /** Returns whether half of {@link #MAX_UNSENT_BYTES} is in use. Any thread may call this. */
+  boolean isCongested() {
+    return unsentByteCount.get() > MAX_UNSENT_BYTES / 2;
+  }
+
+  private void flushResponses() {
+    isFlushScheduled.set(false);
+    for (R response; (response = submittedResponses.poll()) != null; ) {
+      if (!isClosed) {
+        unsentResponses.add(response);
+      }
+    }
+    sendUnsentResponses();
+    if (isOverflowed) {
+      closeWithStatus(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the stream has more than " + MAX_UNSENT_BYTES + " bytes of unread responses"));
+    }
+  }
+
+  private void sendUnsentResponses() {
+    while (!unsentResponses.isEmpty() && call.isReady()) {
+      R response = mergeUnsentResponses();
+      outstandingResultCount -= countResults.applyAsInt(response);
+      call.onNext(response);
+    }
+    if (isClosed || !unsentResponses.isEmpty()) {
+      return;
+    }
+    if (!isHalfClosed) {
+      readNextRequest();
+    } else if (outstandingResultCount == 0) {
+      closeSession();
+      call.onCompleted();
+    }
+  }
+
+  @SuppressWarnings("unchecked") // A message's builder builds messages of the same type.
+  private R mergeUnsentResponses() {
+    R first = unsentResponses.remove();
+    int byteCount = first.getSerializedSize();
+    Message.Builder merged = null;
+    while (!unsentResponses.isEmpty()
+        && unsentResponses.element().getSerializedSize() <= MAX_MERGED_BYTES - byteCount) {
+      R next = unsentResponses.remove();
+      byteCount += next.getSerializedSize();
+      merged = (merged == null ? first.toBuilder() : merged).mergeFrom(next);
+    }
+    unsentByteCount.addAndGet(-byteCount);
+    return merged == null ? first : (R) merged.build();
+  }
+
+  private void readNextRequest() {
+    if (!isReadPending) {
+      isReadPending = true;
+      call.request(1);
+    }
+  }
+
+  private void closeWithStatus(Status status) {
+    if (!isClosed) {
+      closeSession();
+      call.onError(status.asRuntimeException());
+    }
+  }
+
+  private void closeSession() {
+    isClosed = true;
+    unsentResponses.clear();
+
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+  }
+}

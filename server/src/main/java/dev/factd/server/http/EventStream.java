@@ -1,0 +1,45 @@
+package dev.factd.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+
+/**
+ * Writes server-sent events. The headers go out with the first write, so that an earlier failure
+ * still gets its own status code. Writes block while the client does not read. Thread-safe.
+ */
+final class EventStream {
+  private final HttpExchange exchange;
+  private boolean isStarted;
+
+  EventStream(HttpExchange exchange) {
+    this.exchange = exchange;
+  }
+
+  void sendEvent(String type, Object data) throws IOException {
+    writeText("event: " + type + "\ndata: " + ProtoJson.format(data) + "\n\n");
+  }
+
+  /** A write is the only way to learn that the client has disconnected. */
+  void sendHeartbeat() throws IOException {
+    writeText(":\n");
+  }
+
+  synchronized void sendError(HttpException error) throws IOException {
+    if (!isStarted) {
+      throw error;
+    }
+    sendEvent("error", error.toObject());
+  }
+
+  private synchronized void writeText(String text) throws IOException {
+    if (!isStarted) {
+      isStarted = true;
+      exchange.getResponseHeaders().set("Content-Type", "text/event-stream; charset=utf-8");
+      exchange.sendResponseHeaders(200, 0);
+    }
+    exchange.getResponseBody().write(text.getBytes(UTF_8));
+    exchange.getResponseBody().flush();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.factd.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.sun.net.httpserver.HttpExchange;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.Limits;
+import dev.factd.server.security.Authorizer;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+
+/** An authorized request and its response. The request's thread owns it. */
+final class HttpCall implements AutoCloseable {
+  /** JSON is larger than the encoded request, whose limit the node checks. */
+  static final int MAX_BODY_BYTES = 2 * Limits.MAX_REQUEST_BYTES;
+
+  private static final String JSON_TYPE = "application/json";
+
+  private final HttpExchange exchange;
+  private final String key;
+  private final Map<String, String> parameters;
+  private final Authorizer.Grant grant;
+  private final Semaphore bodyBudget;
+  private int reservedByteCount;
+
+  /** {@code bodyBudget} has a permit for each byte that all calls together may hold. */
+  HttpCall(HttpExchange exchange, Route route, Authorizer.Grant grant, Semaphore bodyBudget) {
+    this.exchange = exchange;
+    this.grant = grant;
+    this.bodyBudget = bodyBudget;
+    key =
+        UrlDecoder.decodePath(
+            exchange.getRequestURI().getRawPath().substring(route.path().length()));
+    parameters =
+        UrlDecoder.decodeQuery(
+            Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""),
+            route.parameterNames());
+  }
+
+  HttpExchange getExchange() {
+    return exchange;
+  }
+
+  Authorizer.Grant getGrant() {
+    return grant;
+  }
+
+  /** Returns the key or name at the end of the path. */
+  String getKey() {
+    return key;
+  }
+
+  boolean hasParameter(String name) {
+    return parameters.containsKey(name);
+  }
+
+  /** Sets the fields of {@code builder} that have a query parameter of the same name. */
+  <B extends Message.Builder> B mergeParameters(B builder) {
+    for (FieldDescriptor field : builder.getDescriptorForType().getFields()) {
+      String text = parameters.get(field.getName());
+      if (text != null) {
+        builder.setField(field, ProtoJsonParser.parseScalar(field, text, field.getName()));
+      }
+    }
+    return builder;
+  }
+
+  /** Requires the JSON content type, which an HTML form cannot send. */
+  <B extends Message.Builder> B mergeBody(B builder) throws IOException {
+    String type = exchange.getRequestHeaders().getFirst("Content-Type");
+    if (type == null || !type.matches("(?i)" + JSON_TYPE + "\\s*(;.*)?")) {
+      throw new HttpException(
+          415, "INVALID_ARGUMENT", "the header 'Content-Type: " + JSON_TYPE + "' is required");
+    }
+    return ProtoJsonParser.mergeJson(readBody(MAX_BODY_BYTES), builder);
+  }
+
+  byte[] readBody(int maxByteCount) throws IOException {
+    // The server has validated the header. A chunked body has none.
+    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    int expectedByteCount =
+        declaredLength == null
+            ? maxByteCount
+            : (int) Math.min(Long.parseLong(declaredLength), maxByteCount);
+    if (!bodyBudget.tryAcquire(expectedByteCount)) {
+      throw new HttpException(
+          ErrorCode.ERROR_CODE_OVERLOADED, "too many large HTTP requests are in progress");
+    }
+    reservedByteCount += expectedByteCount;
+    byte[] body = exchange.getRequestBody().readNBytes(maxByteCount + 1);
+    if (body.length > maxByteCount) {
+      throw new HttpException(
+          413, "INVALID_ARGUMENT", "the body exceeds " + maxByteCount + " bytes");
+    }
+    return body;
+  }
+
+  void sendJson(int statusCode, Object value) throws IOException {
+    sendJson(exchange, statusCode, value);
+  }
+
+  static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
+    sendText(exchange, statusCode, JSON_TYPE, ProtoJson.format(value) + "\n");
+  }
+
+  static void sendText(HttpExchange exchange, int statusCode, String contentType, String text)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(statusCode, -1);
+      return;
+    }
+    byte[] body = text.getBytes(UTF_8);
+    exchange.sendResponseHeaders(statusCode, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  @Override
+  public void close() {
+    bodyBudget.release(reservedByteCount);
+  }
+}

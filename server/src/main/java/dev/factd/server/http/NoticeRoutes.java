@@ -1,0 +1,132 @@
+package dev.factd.server.http;
+
+import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
+import dev.factd.client.NoticeConsumer;
+import dev.factd.protocol.Acknowledgement;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.server.security.AccessDeniedException;
+import dev.factd.server.security.Authorizer;
+import dev.factd.server.security.NodeCredentials;
+import dev.factd.server.security.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices as server-sent events. Each stream is a consumer of the client SDK, with the caller's
+ * token, since the shards' leaders are on several nodes. Thread-safe.
+ */
+final class NoticeRoutes {
+  /** A stream has two platform threads and a connection to every node. */
+  private static final int MAX_STREAM_COUNT = 64;
+
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+
+  /** {@code sentVersions} has the last version that was sent for each shard. */
+  private record OpenStream(
+      String subscription,
+      CompletableFuture<NoticeConsumer> consumer,
+      Map<Integer, Long> sentVersions) {}
+
+  private final HttpConfig config;
+  private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
+  private final Map<HttpCall, OpenStream> streams = new ConcurrentHashMap<>();
+
+  NoticeRoutes(HttpConfig config) {
+    this.config = config;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        new Route("GET", "/v1/notices/", Role.SUBSCRIBER, this::streamNotices),
+        new Route("POST", "/v1/acknowledgements/", Role.SUBSCRIBER, this::acknowledgeNotices));
+  }
+
+  private void streamNotices(HttpCall call) throws IOException {
+    if (!streamPermits.tryAcquire()) {
+      throw new HttpException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "the node already serves " + MAX_STREAM_COUNT + " notice streams");
+    }
+    EventStream events = new EventStream(call.getExchange());
+    OpenStream stream =
+        new OpenStream(call.getKey(), new CompletableFuture<>(), new ConcurrentHashMap<>());
+    streams.put(call, stream);
+    try (FactdClient client = FactdClient.connect(createClientOptions(call));
+        NoticeConsumer consumer =
+            client.consumeWithManualAcknowledgement(
+                call.getKey(), batch -> sendBatch(stream, batch, events))) {
+      stream.consumer().complete(consumer);
+      sendHeartbeats(call, consumer, events);
+    } catch (AccessDeniedException | CompletionException e) {
+      if (e.getCause() instanceof IOException disconnection) {
+        throw disconnection;
+      }
+      events.sendError(HttpException.fromFailure(e));
+    } finally {
+      streams.remove(call);
+      streamPermits.release();
+    }
+  }
+
+  private static void sendBatch(OpenStream stream, NoticeBatch batch, EventStream events)
+      throws IOException {
+    stream.sentVersions().merge(batch.getShard(), batch.getLastVersion(), Math::max);
+    events.sendEvent("notices", batch);
+  }
+
+  /** Returns or throws when the consumer, the connection or the token ends. */
+  private static void sendHeartbeats(HttpCall call, NoticeConsumer consumer, EventStream events)
+      throws IOException, AccessDeniedException {
+    CompletableFuture<Boolean> isEnded = consumer.getTermination().thenApply(_ -> true);
+    while (!isEnded
+        .copy()
+        .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+        .join()) {
+      call.getGrant().checkNotRevoked();
+      events.sendHeartbeat();
+    }
+  }
+
+  /** A version that no stream has sent is refused, since it would drop undelivered notices. */
+  private void acknowledgeNotices(HttpCall call) throws IOException {
+    Acknowledgement acknowledgement = call.mergeBody(Acknowledgement.newBuilder()).build();
+    int shard = acknowledgement.getShard();
+    long version = acknowledgement.getVersion();
+    if (version <= 0) {
+      throw HttpException.createInvalidArgument("body.version must be an event's last_version");
+    }
+    List<OpenStream> senders =
+        streams.values().stream()
+            .filter(stream -> stream.subscription().equals(call.getKey()))
+            .filter(stream -> stream.sentVersions().getOrDefault(shard, 0L) >= version)
+            .toList();
+    if (senders.isEmpty()) {
+      throw new HttpException(
+          ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+          "no open stream of subscription '%s' on this node has sent version %d of shard %d"
+              .formatted(call.getKey(), version, shard));
+    }
+    senders.forEach(stream -> stream.consumer().join().acknowledge(shard, version));
+    call.sendJson(202, Map.of());
+  }
+
+  private ClientOptions createClientOptions(HttpCall call) {
+    ClientOptions options = ClientOptions.of(config.clientAddress());
+    NodeCredentials credentials = config.credentials();
+    if (credentials == null) {
+      return options;
+    }
+    String authorization = call.getExchange().getRequestHeaders().getFirst("Authorization");
+    return options
+        .withCaFile(credentials.getCaFile())
+        .withToken(Authorizer.parseToken(authorization));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.factd.server.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.CaseFormat;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes messages as JSON. Unlike the canonical Protocol Buffers mapping, this one suits curl and
+ * shell scripts: integers are numbers, enum values have no prefix, and bytes are text if possible.
+ */
+public final class ProtoJson {
+  static final String BASE64_SUFFIX = "_base64";
+
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  private ProtoJson() {}
+
+  /** Returns one line of JSON for a message, or for maps, lists and scalars. */
+  public static String format(Object value) {
+    try {
+      return MAPPER.writeValueAsString(
+          value instanceof Message message ? toObject(message) : value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns a mutable map of all fields, except absent ones that track their presence. */
+  public static Map<String, Object> toObject(Message message) {
+    Map<String, Object> object = new LinkedHashMap<>();
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.hasPresence() && !message.hasField(field)) {
+        continue;
+      }
+      Object value = message.getField(field);
+      if (value instanceof ByteString bytes) {
+        putBytes(object, field.getName(), bytes);
+      } else {
+        object.put(field.getName(), toValue(value));
+      }
+    }
+    return object;
+  }
+
+  /** Puts UTF-8 text under {@code name}, and other bytes under {@code name}_base64. */
+  public static void putBytes(Map<String, Object> object, String name, ByteString bytes) {
+    if (bytes.isValidUtf8()) {
+      object.put(name, bytes.toStringUtf8());
+    } else {
+      object.put(name + BASE64_SUFFIX, Base64.getEncoder().encodeToString(bytes.toByteArray()));
+    }
+  }
+
+  /** Returns the name without its type's prefix: VALID for FACT_STATUS_VALID. */
+  public static String formatEnum(EnumValueDescriptor value) {
+    String prefix =
+        CaseFormat.UPPER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, value.getType().getName()) + "_";
+    String name = value.getName();
+    return name.startsWith(prefix) ? name.substring(prefix.length()) : name;
+  }
+
+  private static Object toValue(Object value) {
+    return switch (value) {
+      case Message message -> toObject(message);
+      case EnumValueDescriptor enumValue -> formatEnum(enumValue);
+      case List<?> list -> list.stream().map(ProtoJson::toValue).toList();
+      default -> value;
+    };
+  }
+}

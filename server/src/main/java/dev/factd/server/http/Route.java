@@ -1,0 +1,30 @@
+package dev.factd.server.http;
+
+import dev.factd.server.security.Role;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One method of one resource.
+ *
+ * @param path if it ends with a slash, the rest of a request's path is a key or a name
+ * @param role null if the route needs no token
+ * @param parameterNames the query parameters that it accepts
+ */
+record Route(
+    String method, String path, @Nullable Role role, List<String> parameterNames, Handler handler) {
+  Route(String method, String path, @Nullable Role role, Handler handler) {
+    this(method, path, role, List.of(), handler);
+  }
+
+  /** Sends the response, or throws before it sends anything. Runs on a virtual thread. */
+  @FunctionalInterface
+  interface Handler {
+    void handleCall(HttpCall call) throws IOException;
+  }
+
+  boolean matchesPath(String requestPath) {
+    return path.endsWith("/") ? requestPath.startsWith(path) : requestPath.equals(path);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.factd.server.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A node's data directory, locked against other processes until it is closed. */
+public final class DataDirectory implements Closeable {
+  /** Covers every file in the directory, including log entries and snapshots. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final String IDENTITY_FILE = "node.properties";
+  private static final String TEMPORARY_IDENTITY_FILE = IDENTITY_FILE + ".tmp";
+  private static final String LOCK_FILE = "lock";
+  private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
+      Set.of(LOCK_FILE, TEMPORARY_IDENTITY_FILE, "lost+found");
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates the directory or checks that it belongs to this node, and clears its scratch files. */
+  public static DataDirectory open(Path directory, int nodeId, String clusterId)
+      throws IOException {
+    Path path = directory.toAbsolutePath().normalize();
+    if (!Files.isDirectory(path)) {
+      Files.createDirectories(path);
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
+    checkHasNoForeignFiles(path);
+    DataDirectory result =
+        new DataDirectory(path, FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE));
+    try {
+      result.initialize(nodeId, clusterId);
+    } catch (IOException e) {
+      result.close();
+      throw e;
+    }
+    return result;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Returns the directory for files that a restart discards. */
+  public Path getScratchDirectory() {
+    return path.resolve("scratch");
+  }
+
+  private void initialize(int nodeId, String clusterId) throws IOException {
+    if (lockChannel.tryLock() == null) {
+      throw new IOException("data directory " + path + " is locked by another process");
+    }
+    if (!Files.exists(path.resolve(IDENTITY_FILE))) {
+      writeIdentity(nodeId, clusterId);
+    }
+    Properties identity = new Properties();
+    try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
+      identity.load(reader);
+    }
+    checkProperty(identity, "format-version", FORMAT_VERSION);
+    checkProperty(identity, "cluster-id", clusterId);
+    checkProperty(identity, "node-id", nodeId);
+    for (Path file : listFiles(Files.createDirectories(getScratchDirectory()))) {
+      Files.delete(file);
+    }
+  }
+
+  private static void checkHasNoForeignFiles(Path path) throws IOException {
+    if (Files.exists(path.resolve(IDENTITY_FILE))) {
+      return;
+    }
+    for (Path file : listFiles(path)) {
+      if (!NAMES_IN_EMPTY_DIRECTORY.contains(file.getFileName().toString())) {
+        throw new IOException(
+            "data directory %s contains %s but no %s; use an empty directory"
+                .formatted(path, file.getFileName(), IDENTITY_FILE));
+      }
+    }
+  }
+
+  private void writeIdentity(int nodeId, String clusterId) throws IOException {
+    Path temporaryFile = path.resolve(TEMPORARY_IDENTITY_FILE);
+    Files.write(
+        temporaryFile,
+        List.of(
+            "format-version=" + FORMAT_VERSION, "cluster-id=" + clusterId, "node-id=" + nodeId));
+    syncFile(temporaryFile);
+    Files.move(temporaryFile, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
+    syncFile(path);
+    syncFile(path.resolve(".."));
+  }
+
+  private void checkProperty(Properties identity, String name, Object expected) throws IOException {
+    String actual = identity.getProperty(name);
+    if (!expected.toString().equals(actual)) {
+      throw new IOException(
+          "data directory %s has %s %s, but this node has %s"
+              .formatted(path, name, actual, expected));
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.factd.server.runtime;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.NoticeLog;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.transport.Lane;
+import dev.factd.transport.PeerTransport;
+import io.netty.handler.codec.DecoderException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The real threads, network and disk behind a node's state machines. Thread-safe. */
+public final class ServerEnvironment implements Environment {
+  /** Larger messages use the bulk lane, so that they cannot delay votes and heartbeats. */
+  private static final int MAX_CONTROL_MESSAGE_BYTES = 64 << 10;
+
+  private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
+
+  private final EventLoops loops;
+  private final PeerTransport transport;
+  private final ConsensusFactory consensus;
+  private final Path scratchDirectory;
+  private final AtomicLong noticeLogCount = new AtomicLong();
+  private final long randomSeed = new SecureRandom().nextLong();
+
+  public ServerEnvironment(
+      EventLoops loops,
+      PeerTransport transport,
+      ConsensusFactory consensus,
+      Path scratchDirectory) {
+    this.loops = loops;
+    this.transport = transport;
+    this.consensus = consensus;
+    this.scratchDirectory = scratchDirectory;
+  }
+
+  /** Delivers the messages of other nodes to {@code node}, on the thread that read them. */
+  public void deliverMessagesTo(NodeApi node) {
+    transport.setHandler(
+        CHANNEL,
+        (senderId, payload) -> {
+          PeerMessage message = parseMessage(payload);
+          FatalErrors.runOrHalt(() -> node.receiveMessage(senderId, message));
+        });
+  }
+
+  private static PeerMessage parseMessage(byte[] payload) {
+    try {
+      return PeerMessage.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new DecoderException(e);
+    }
+  }
+
+  @Override
+  public EventLoop getNodeLoop() {
+    return loops.getNodeLoop();
+  }
+
+  @Override
+  public EventLoop getShardLoop(int shard) {
+    return loops.getShardLoop(shard);
+  }
+
+  @Override
+  public ConsensusFactory getConsensusFactory() {
+    return consensus;
+  }
+
+  @Override
+  public void sendMessage(int nodeId, PeerMessage message) {
+    transport.send(nodeId, selectLane(message), CHANNEL, message.toByteArray());
+  }
+
+  private static Lane selectLane(PeerMessage message) {
+    if (message.hasSync()) {
+      return Lane.BARRIER;
+    }
+    return message.getSerializedSize() <= MAX_CONTROL_MESSAGE_BYTES ? Lane.CONTROL : Lane.BULK;
+  }
+
+  @Override
+  public void updatePeers(List<NodeInfo> nodes) {
+    transport.setPeerAddresses(
+        nodes.stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
+  }
+
+  @Override
+  public NoticeLog createNoticeLog(int shard) {
+    return new FileNoticeLog(
+        scratchDirectory,
+        "notices-" + shard + "-" + noticeLogCount.getAndIncrement(),
+        FileNoticeLog.DEFAULT_SEGMENT_BYTES);
+  }
+
+  @Override
+  public long getRandomSeed() {
+    return randomSeed;
+  }
+}

@@ -1,0 +1,201 @@
+package dev.factd.server.security;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.BaseEncoding;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.server.config.NodeInfoConverter;
+import dev.factd.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code factd credentials generate}. */
+@Command(
+    name = "generate",
+    description = {
+      "Creates a cluster's certificate authority, node certificates and tokens.",
+      "An existing authority and existing tokens are kept, so run it again to add a node, renew a"
+          + " certificate, or publish added and deleted token files."
+    })
+@SuppressWarnings({"NullAway.Init", "FieldCanBeFinal"}) // picocli sets the fields.
+public final class GenerateCredentialsCommand implements Callable<Integer> {
+  private static final String CA_KEY_FILE = "ca.key";
+  private static final String PUBLIC_MODE = "rw-r--r--";
+  private static final String SECRET_MODE = "rw-------";
+  private static final int TOKEN_BYTES = 32;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "The output directory.")
+  private Path directory;
+
+  @Option(
+      names = "--nodes",
+      split = ",",
+      paramLabel = "NODE",
+      converter = NodeInfoConverter.class,
+      description = "The nodes that get a new certificate, as " + NodeInfoConverter.SYNTAX + ".")
+  private List<NodeInfo> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--extra-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "More names or addresses for these certificates, such as a load balancer's.")
+  private List<String> extraHosts = new ArrayList<>();
+
+  @Option(
+      names = "--validity-days",
+      defaultValue = "730",
+      paramLabel = "N",
+      description = "The lifetime of node certificates. Default: ${DEFAULT-VALUE}.")
+  private int validityDays;
+
+  @Override
+  public Integer call() {
+    if (validityDays < 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--validity-days must be at least 1, but is " + validityDays);
+    }
+    if (nodes.isEmpty() && !Files.exists(directory.resolve(NodeCredentials.CA_FILE))) {
+      throw new ParameterException(
+          spec.commandLine(), "--nodes is required, because " + directory + " has no credentials");
+    }
+    try {
+      generateCredentials();
+      return 0;
+    } catch (IOException | GeneralSecurityException e) {
+      spec.commandLine().getErr().println("Cannot generate credentials in " + directory + ": " + e);
+      return 1;
+    }
+  }
+
+  private void generateCredentials() throws IOException, GeneralSecurityException {
+    createPrivateDirectory(directory);
+    if (!nodes.isEmpty()) {
+      CertificateAuthority authority = loadOrCreateAuthority();
+      for (NodeInfo node : nodes) {
+        writeNodeIdentity(authority, node);
+      }
+    }
+    createMissingTokens();
+    String tokenHashes = hashTokens();
+    String trustedCertificates = Files.readString(directory.resolve(NodeCredentials.CA_FILE));
+    for (Path nodeDirectory : listFiles("node-*")) {
+      if (Files.exists(nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE))) {
+        writeFile(nodeDirectory.resolve(NodeCredentials.CA_FILE), trustedCertificates, PUBLIC_MODE);
+        writeFile(nodeDirectory.resolve(NodeCredentials.TOKEN_HASH_FILE), tokenHashes, SECRET_MODE);
+      }
+    }
+  }
+
+  private CertificateAuthority loadOrCreateAuthority()
+      throws IOException, GeneralSecurityException {
+    Path certificateFile = directory.resolve(NodeCredentials.CA_FILE);
+    Path keyFile = directory.resolve(CA_KEY_FILE);
+    if (Files.exists(certificateFile) || Files.exists(keyFile)) {
+      return new CertificateAuthority(
+          Pem.parseCertificates(Files.readString(certificateFile)).getFirst(),
+          Pem.parsePrivateKey(Files.readString(keyFile)));
+    }
+    CertificateAuthority authority = CertificateAuthority.create();
+    writeFile(keyFile, Pem.formatPrivateKey(authority.key()), SECRET_MODE);
+    writeFile(certificateFile, Pem.formatCertificate(authority.certificate()), PUBLIC_MODE);
+    return authority;
+  }
+
+  private void writeNodeIdentity(CertificateAuthority authority, NodeInfo node)
+      throws IOException, GeneralSecurityException {
+    Set<String> hosts = new LinkedHashSet<>();
+    hosts.add(Addresses.parseAddress(node.getClientAddress()).getHostString());
+    hosts.addAll(extraHosts);
+    hosts.addAll(List.of("localhost", "127.0.0.1"));
+    Path nodeDirectory = directory.resolve("node-" + node.getId());
+    createPrivateDirectory(nodeDirectory);
+    writeFile(
+        nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE),
+        authority.issueNodeIdentity(node.getId(), hosts, Duration.ofDays(validityDays)),
+        SECRET_MODE);
+  }
+
+  private void createMissingTokens() throws IOException {
+    for (Role role : Role.values()) {
+      Path file = directory.resolve(role.getName() + ".token");
+      if (!Files.exists(file)) {
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        writeFile(
+            file,
+            "factd_" + BaseEncoding.base64Url().omitPadding().encode(secret) + "\n",
+            SECRET_MODE);
+      }
+    }
+  }
+
+  /** A file named {@code ROLE.token} or {@code ROLE-LABEL.token} holds a token of that role. */
+  private String hashTokens() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (Path file : listFiles("*.token")) {
+      Optional<Role> role =
+          Role.findByName(
+              Splitter.onPattern("[-.]").splitToList(file.getFileName().toString()).getFirst());
+      String token = Files.readString(file).strip();
+      if (role.isEmpty()) {
+        throw new IOException(file + " is not named ROLE.token or ROLE-LABEL.token");
+      }
+      if (!token.matches("\\p{Graph}{32,}")) {
+        throw new IOException(file + " must hold one token of at least 32 ASCII characters");
+      }
+      text.append(TokenTable.formatLine(role.get(), token));
+    }
+    return text.toString();
+  }
+
+  private List<Path> listFiles(String glob) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory, glob)) {
+      stream.forEach(files::add);
+    }
+    return files.stream().sorted().toList();
+  }
+
+  private static void createPrivateDirectory(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Files.createDirectories(path);
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  /** The replacement is atomic, since a node may be reading. A temporary file has mode 600. */
+  private void writeFile(Path file, String text, String mode) throws IOException {
+    if (Files.exists(file) && Files.readString(file).equals(text)) {
+      return;
+    }
+    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
+    Files.writeString(temporaryFile, text);
+    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(mode));
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    spec.commandLine().getOut().println("Wrote " + file);
+  }
+}

@@ -1,0 +1,333 @@
+package dev.factd.server.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Session;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.server.security.Authorizer;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests streaming, flow control and error mapping against scripted handlers. */
+@Timeout(60)
+final class GrpcServerTest {
+  private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1 << 20]);
+
+  private final CompletableFuture<Session.Sink<WorkResponse>> workSink = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> isSessionClosed = new CompletableFuture<>();
+  private final AtomicInteger lookupCount = new AtomicInteger();
+  private volatile Function<WriteRequest, CompletableFuture<WriteResponse>> writeHandler;
+  private volatile Consumer<WorkRequest> workHandler = _ -> {};
+  private volatile ByteString lookupValue = ByteString.EMPTY;
+  private GrpcServer server;
+  private ManagedChannel channel;
+  private FactdGrpc.FactdBlockingV2Stub stub;
+
+  @BeforeEach
+  @SuppressWarnings("unchecked") // The casts follow the signatures of NodeApi.
+  void startServer() throws IOException {
+    NodeApi node =
+        Reflection.newProxy(
+            NodeApi.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "write" -> writeHandler.apply((WriteRequest) arguments[0]);
+                  case "openWorkSession" -> openSession((Session.Sink<WorkResponse>) arguments[0]);
+                  case "lookup" -> {
+                    answerInReverse(
+                        (LookupRequest) arguments[0],
+                        (Executor) arguments[1],
+                        (Consumer<LookupResponse>) arguments[2]);
+                    yield null;
+                  }
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+    server =
+        new GrpcServer(new InetSocketAddress("127.0.0.1", 0), node, Authorizer.ALLOW_ALL, null);
+    server.start();
+    channel =
+        Grpc.newChannelBuilderForAddress(
+                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+            .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+            .build();
+    stub = FactdGrpc.newBlockingV2Stub(channel);
+  }
+
+  @AfterEach
+  void stopServer() {
+    channel.shutdownNow();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ERROR_CODE_INVALID_ARGUMENT, INVALID_ARGUMENT",
+    "ERROR_CODE_NOT_FOUND, NOT_FOUND",
+    "ERROR_CODE_FAILED_PRECONDITION, FAILED_PRECONDITION",
+    "ERROR_CODE_UNAVAILABLE, UNAVAILABLE",
+    "ERROR_CODE_OVERLOADED, RESOURCE_EXHAUSTED",
+    "ERROR_CODE_OUTCOME_UNKNOWN, UNKNOWN"
+  })
+  void mapsErrorCodesEvenWithALongMessage(ErrorCode code, Status.Code expectedCode) {
+    writeHandler =
+        _ ->
+            CompletableFuture.failedFuture(
+                new RequestException(code, "cause " + "€".repeat(9_000)));
+    assertThatThrownBy(() -> stub.write(WriteRequest.getDefaultInstance()))
+        .hasMessageStartingWith(expectedCode + ": cause €");
+  }
+
+  @Test
+  void returnsTheResultsOfAUnaryLookupInRequestOrder() throws Exception {
+    assertThat(stub.lookup(createLookup(40, 3)).getResultsList())
+        .extracting(LookupResult::getId)
+        .containsExactly(40L, 41L, 42L);
+    assertThat(stub.lookup(createLookup(0, 0)).getResultsList()).isEmpty();
+  }
+
+  @Test
+  void refusesALookupPastTheLimits() {
+    assertThatThrownBy(() -> stub.lookup(createLookup(0, Limits.MAX_BATCH_COUNT + 1)))
+        .hasMessageStartingWith("INVALID_ARGUMENT: the lookup has 16385 keys");
+    lookupValue = LARGE_VALUE;
+    assertThatThrownBy(() -> stub.lookup(createLookup(0, 65)))
+        .hasMessageStartingWith("INVALID_ARGUMENT: the results exceed");
+  }
+
+  @Test
+  void answersEveryStreamedWriteAfterTheClientsLastRequest() throws Exception {
+    CompletableFuture<WriteResponse> delayed = new CompletableFuture<>();
+    writeHandler =
+        request ->
+            request.getId().getSequence() == 1
+                ? delayed
+                : CompletableFuture.failedFuture(
+                    new RequestException(ErrorCode.ERROR_CODE_OVERLOADED, "full"));
+    var call = stub.streamWrites();
+    call.write(
+        WriteRequests.newBuilder().addRequests(createWrite(1)).addRequests(createWrite(2)).build());
+    call.halfClose();
+    WriteResponse refused = call.read().getResponses(0);
+    assertThat(refused.getSequence()).isEqualTo(2);
+    assertThat(refused.getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+    delayed.complete(WriteResponse.newBuilder().setRevision(9).build());
+    assertThat(call.read().getResponsesList())
+        .containsExactly(WriteResponse.newBuilder().setRevision(9).setSequence(1).build());
+    assertThat(call.read()).isNull();
+  }
+
+  @Test
+  void mergesResponsesThatAreQueuedTogether() throws Exception {
+    workHandler =
+        _ -> IntStream.range(0, 100).forEach(index -> sendLease(0, index, ByteString.EMPTY));
+    var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
+    assertThat(call.read().getLeasesList()).hasSize(100);
+  }
+
+  @Test
+  void keepsTheOrderOfEachSendingThreadInBoundedMessages() throws Exception {
+    var call = stub.work();
+    ByteString parameters = LARGE_VALUE.substring(0, 1_000);
+    int threadCount = 4;
+    int leaseCount = 5_000;
+    for (int shard : IntStream.range(0, threadCount).toArray()) {
+      Thread.ofPlatform()
+          .start(
+              () ->
+                  IntStream.range(0, leaseCount)
+                      .forEach(index -> sendLease(shard, index, parameters)));
+    }
+    long[] expectedCounters = new long[threadCount];
+    for (int receivedCount = 0; receivedCount < threadCount * leaseCount; ) {
+      WorkResponse response = call.read();
+      assertThat(response.getSerializedSize()).isLessThanOrEqualTo(ResponseStream.MAX_MERGED_BYTES);
+      for (LeaseBatch batch : response.getLeasesList()) {
+        assertThat(batch.getLeases(0).getCounter()).isEqualTo(expectedCounters[batch.getShard()]++);
+        receivedCount++;
+      }
+    }
+  }
+
+  @Test
+  void stopsReadingRequestsWhileTheClientDoesNotRead() throws Exception {
+    lookupValue = LARGE_VALUE;
+    var call = stub.streamLookups();
+    call.write(createLookup(0, 50));
+    assertThat(call.hasNext()).isTrue();
+    call.write(createLookup(50, 1));
+    call.write(createLookup(51, 1));
+    call.halfClose();
+    // One read was already pending when the responses backed up.
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .during(Duration.ofMillis(500))
+        .until(() -> lookupCount.get() == 2);
+    List<Long> ids = new ArrayList<>();
+    for (LookupResponse response; (response = call.read()) != null; ) {
+      response.getResultsList().forEach(result -> ids.add(result.getId()));
+    }
+    assertThat(ids).hasSize(52).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesKeysAndKeepsTheStreamAfterABurstOfLargeValues() throws Exception {
+    lookupValue = LARGE_VALUE;
+    var call = stub.streamLookups();
+    call.write(createLookup(0, 1_000));
+    call.halfClose();
+    List<ErrorCode> codes = new ArrayList<>();
+    for (LookupResponse response; (response = call.read()) != null; ) {
+      response.getResultsList().forEach(result -> codes.add(result.getErrorCode()));
+    }
+    assertThat(codes)
+        .hasSize(1_000)
+        .containsOnly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.ERROR_CODE_OVERLOADED);
+  }
+
+  @Test
+  void endsAStreamWhoseUnreadResponsesExceedTheBound() {
+    var call = stub.work();
+    for (long index = 0;
+        index < 2 * ResponseStream.MAX_UNSENT_BYTES / LARGE_VALUE.size();
+        index++) {
+      sendLease(0, index, LARGE_VALUE);
+    }
+    assertThat(isSessionClosed.join()).isTrue();
+    assertThatThrownBy(() -> readAll(call)).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+  }
+
+  @Test
+  void closesTheSessionWhenTheClientCancels() {
+    var call = stub.work();
+    workSink.join();
+    call.cancel("test", null);
+    assertThat(isSessionClosed.join()).isTrue();
+  }
+
+  @Test
+  void closesTheSessionAfterAMalformedRequest() throws Exception {
+    MethodDescriptor.Marshaller<BytesValue> marshaller =
+        ProtoUtils.marshaller(BytesValue.getDefaultInstance());
+    var call =
+        ClientCalls.blockingBidiStreamingCall(
+            channel,
+            FactdGrpc.getWorkMethod().toBuilder(marshaller, marshaller).build(),
+            CallOptions.DEFAULT);
+    // Field 1 of a WorkRequest is a message, and this one is truncated.
+    call.write(BytesValue.of(ByteString.copyFrom(new byte[] {0x0a, 0x7f})));
+    assertThat(isSessionClosed.join()).isTrue();
+    assertThatThrownBy(() -> readAll(call)).isInstanceOf(io.grpc.StatusException.class);
+  }
+
+  @Test
+  void reportsAFailureThatTheLastRequestCaused() throws Exception {
+    workHandler =
+        _ ->
+            workSink
+                .join()
+                .fail(new RequestException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "no hello"));
+    var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
+    call.halfClose();
+    assertThatThrownBy(call::read).hasMessage("INVALID_ARGUMENT: no hello");
+    assertThat(isSessionClosed.join()).isTrue();
+  }
+
+  private Session<WorkRequest> openSession(Session.Sink<WorkResponse> sink) {
+    workSink.complete(sink);
+    return new Session<>() {
+      @Override
+      public void receiveRequest(WorkRequest request) {
+        workHandler.accept(request);
+      }
+
+      @Override
+      public void close() {
+        isSessionClosed.complete(true);
+      }
+    };
+  }
+
+  private void answerInReverse(
+      LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
+    lookupCount.incrementAndGet();
+    for (int index = request.getKeysCount() - 1; index >= 0; index--) {
+      LookupResult.Builder result =
+          LookupResult.newBuilder().setId(request.getFirstId() + index).setValue(lookupValue);
+      executor.execute(() -> sink.accept(LookupResponse.newBuilder().addResults(result).build()));
+    }
+  }
+
+  private void sendLease(int shard, long counter, ByteString parameters) {
+    Lease.Builder lease = Lease.newBuilder().setCounter(counter).setParameters(parameters);
+    workSink
+        .join()
+        .sendResponse(
+            WorkResponse.newBuilder()
+                .addLeases(LeaseBatch.newBuilder().setShard(shard).addLeases(lease))
+                .build());
+  }
+
+  private static void readAll(BlockingClientCall<?, ?> call) throws Exception {
+    while (call.hasNext()) {
+      call.read();
+    }
+  }
+
+  private static LookupRequest createLookup(long firstId, int keyCount) {
+    return LookupRequest.newBuilder()
+        .setFirstId(firstId)
+        .addAllKeys(Collections.nCopies(keyCount, "key"))
+        .build();
+  }
+
+  private static WriteRequest createWrite(long sequence) {
+    return WriteRequest.newBuilder().setId(WriteId.newBuilder().setSequence(sequence)).build();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.factd.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DataDirectoryTest {
+  @TempDir Path directory;
+
+  @Test
+  void clearsOnlyScratchFilesAtTheNextStart() throws IOException {
+    try (DataDirectory first = DataDirectory.open(directory, 1, "prices")) {
+      Files.createFile(first.getScratchDirectory().resolve("notices"));
+      Files.createFile(first.getPath().resolve("log"));
+    }
+    try (DataDirectory second = DataDirectory.open(directory, 1, "prices")) {
+      assertThat(second.getScratchDirectory()).isEmptyDirectory();
+      assertThat(second.getPath().resolve("log")).exists();
+    }
+  }
+
+  @Test
+  void refusesAnotherNodeClusterOrFormat() throws IOException {
+    DataDirectory.open(directory, 1, "prices").close();
+    assertThatThrownBy(() -> DataDirectory.open(directory, 2, "prices"))
+        .hasMessageEndingWith("has node-id 1, but this node has 2");
+    assertThatThrownBy(() -> DataDirectory.open(directory, 1, "risk"))
+        .hasMessageEndingWith("has cluster-id prices, but this node has risk");
+    Files.writeString(directory.resolve("node.properties"), "format-version=99");
+    assertThatThrownBy(() -> DataDirectory.open(directory, 1, "prices"))
+        .hasMessageContaining("has format-version 99");
+  }
+
+  @Test
+  void leavesAnUnrelatedDirectoryUnchanged() throws IOException {
+    Files.createFile(directory.resolve("report.txt"));
+    assertThatThrownBy(() -> DataDirectory.open(directory, 1, "prices"))
+        .hasMessageContaining("contains report.txt");
+    assertThat(directory.toFile().list()).containsExactly("report.txt");
+  }
+}

@@ -1,0 +1,62 @@
+package dev.factd.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class FileNoticeLogTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 100_000})
+  void behavesLikeASortedMap(int segmentBytes) {
+    Random random = new Random(segmentBytes);
+    FileNoticeLog log = new FileNoticeLog(directory, "notices", segmentBytes);
+    TreeMap<Long, byte[]> model = new TreeMap<>();
+    long lastVersion = 0;
+    for (int step = 0; step < 5_000; step++) {
+      long version = lastVersion + 2 - random.nextInt(60);
+      if (random.nextInt(5) == 0) {
+        log.trimThrough(version);
+        model.headMap(version, true).clear();
+      } else {
+        byte[] chunk = new byte[random.nextInt(40)];
+        random.nextBytes(chunk);
+        lastVersion += 1 + random.nextInt(3);
+        log.appendChunk(lastVersion, chunk);
+        model.put(lastVersion, chunk);
+      }
+      long readVersion = lastVersion + 2 - random.nextInt(80);
+      Map.Entry<Long, byte[]> expected = model.higherEntry(readVersion);
+      assertThat(log.readChunkAfter(readVersion))
+          .isEqualTo(expected == null ? null : expected.getValue());
+      assertThat(log.getByteCount())
+          .isEqualTo(model.values().stream().mapToLong(chunk -> chunk.length).sum());
+    }
+    log.trimThrough(lastVersion);
+    assertThat(directory.toFile().list()).hasSize(1);
+    log.destroy();
+    assertThat(directory).isEmptyDirectory();
+    assertThat(log.readChunkAfter(0)).isNull();
+  }
+
+  @Test
+  void detectsACorruptChunk() throws IOException {
+    FileNoticeLog log = new FileNoticeLog(directory, "notices", 100);
+    log.appendChunk(1, new byte[] {1, 2, 3});
+    Files.write(directory.resolve("notices-0"), new byte[] {1, 2, 4});
+    assertThatThrownBy(() -> log.readChunkAfter(0))
+        .hasRootCauseMessage("checksum mismatch at offset 0");
+    log.destroy();
+  }
+}
