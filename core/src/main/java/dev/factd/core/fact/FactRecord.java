@@ -217,7 +217,7 @@ public final class FactRecord {
   public List<InputRef> getInputs() {
     ByteReader reader = readDetails(3);
     int count = reader.readInt();
-    List<InputRef> inputs = new ArrayList<>(count);
+    List<InputRef> inputs = new ArrayList<>(Math.clamp(count, 0, bytes.length));
     for (int index = 0; index < count; index++) {
       byte[] key = reader.readBytes();
       long packed = reader.readVarint();

@@ -52,14 +52,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One factd node: validates and admits client requests, and hands them to its replicas. */
 public final class Node implements NodeApi {
   // Counted for each request beside its encoded size.
-  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+  private static final long REQUEST_OVERHEAD_BYTES = 1024;
 
   private final Member member;
   private final LookupHandler lookups;
@@ -125,7 +124,7 @@ public final class Node implements NodeApi {
 
   /** Calls shard leaders after a barrier, so the layout is current and a minority refuses. */
   private <T> CompletableFuture<T> callAfterBarrier(Supplier<CompletableFuture<T>> caller) {
-    return readAfterBarrier(caller).thenCompose(Function.identity());
+    return readAfterBarrier(() -> caller).thenCompose(Supplier::get);
   }
 
   private static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {

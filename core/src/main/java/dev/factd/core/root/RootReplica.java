@@ -218,7 +218,7 @@ public final class RootReplica implements StateMachine {
   private void applyStable(long revision, RootEntry entry) {
     boolean isLayoutChange = state.isLayoutChange(entry);
     RootState.Applied applied = state.applyEntry(revision, entry);
-    listener.onRevision(revision, applied.changedHashes());
+    listener.onRevision(revision, applied.changedHashes().toLongArray());
     if (isLayoutChange) {
       barrier.restartForNewVoters();
       listener.onLayoutChange(state.layout);

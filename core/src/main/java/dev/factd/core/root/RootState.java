@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies stable root entries, identically on every node. Runs on the node loop. */
 final class RootState {
   /** The effects of one entry. {@code responses} is parallel to its writes. */
-  record Applied(long[] changedHashes, List<WriteResponse> responses) {}
+  record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
 
   final EvidenceTable table;
   final Map<String, Integer> holdPolicies = new TreeMap<>();
@@ -50,7 +50,7 @@ final class RootState {
     }
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
-    return new Applied(changedHashes.toLongArray(), responses);
+    return new Applied(changedHashes, responses);
   }
 
   private WriteResponse applyWrite(long revision, LoggedWrite write, LongArrayList changedHashes) {

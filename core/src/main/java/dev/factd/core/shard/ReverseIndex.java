@@ -95,6 +95,6 @@ final class ReverseIndex {
   }
 
   private int getBucketIndex(long keyHash) {
-    return (int) ((keyHash >>> 32) * buckets.length >>> 32);
+    return (int) (((keyHash >>> 32) * buckets.length) >>> 32);
   }
 }

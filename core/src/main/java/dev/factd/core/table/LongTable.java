@@ -71,7 +71,7 @@ public final class LongTable {
     SLOTS.setRelease(array, index + 1, value);
     if (previous == 0) {
       SLOTS.setRelease(array, index, hash);
-      if (++size > array.length / 2 * 0.75) {
+      if (++size > array.length / 8 * 3) {
         grow(array);
       }
     }
@@ -153,7 +153,7 @@ public final class LongTable {
   }
 
   private static int getHome(long[] array, long unsignedTag) {
-    return (int) (unsignedTag * (array.length >>> 1) >>> 32) << 1;
+    return (int) ((unsignedTag * (array.length >>> 1)) >>> 32) << 1;
   }
 
   private static int getNext(long[] array, int index) {

@@ -1,0 +1,122 @@
+package dev.factd.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RecordTableTest {
+  private static long getHash(int index) {
+    return KeyHash.of(KeyHash.FACT, "fact/" + index);
+  }
+
+  private static byte[] createRecord(Random random) {
+    byte[] record = new byte[1 + random.nextInt(random.nextInt(50) == 0 ? 20_000 : 400)];
+    Arrays.fill(record, (byte) record.length);
+    return record;
+  }
+
+  private static void mutate(RecordTable table, Map<Long, byte[]> model, Random random, int count) {
+    for (int step = 0; step < count; step++) {
+      long hash = getHash(random.nextInt(700));
+      if (random.nextInt(3) == 0) {
+        table.remove(hash);
+        model.remove(hash);
+      } else {
+        model.put(hash, createRecord(random));
+        table.put(hash, model.get(hash));
+      }
+    }
+  }
+
+  @Property(tries = 50, seed = "1")
+  void behavesLikeAMap(@ForAll long seed) {
+    RecordTable table = new RecordTable(0);
+    Map<Long, byte[]> model = new HashMap<>();
+    mutate(table, model, new Random(seed), 5000);
+
+    for (int index = 0; index < 700; index++) {
+      assertThat(table.get(getHash(index))).isEqualTo(model.get(getHash(index)));
+    }
+    LongArrayList scanned = new LongArrayList();
+    long cursor = 0;
+    do {
+      cursor = table.collectPage(cursor, 7, scanned);
+    } while (cursor != 0);
+    assertThat(scanned.toArray()).containsExactlyInAnyOrder(model.keySet().toArray());
+  }
+
+  @Property(tries = 20, seed = "2")
+  void snapshotIgnoresLaterChanges(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    RecordTable table = new RecordTable(0);
+    Map<Long, byte[]> expected = new HashMap<>();
+    mutate(table, expected, random, 500);
+    RecordTable.Snapshot snapshot = table.captureSnapshot();
+    mutate(table, new HashMap<>(), random, 500);
+
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    snapshot.writeTo(new DataOutputStream(bytes));
+    Map<Long, byte[]> restored = new HashMap<>();
+    RecordTable.readRecords(
+        new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), restored::put);
+
+    assertThat(restored).containsExactlyInAnyOrderEntriesOf(expected);
+  }
+
+  @Test
+  void concurrentReaderSeesOnlyWholeRecords() {
+    RecordTable table = new RecordTable(0);
+    long stableHash = getHash(-1);
+    table.put(stableHash, new byte[] {1});
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Integer> wrongCount =
+        CompletableFuture.supplyAsync(
+            () -> {
+              int count = 0;
+              for (int index = 0; !isDone.get(); index++) {
+                byte[] record = table.get(getHash(index % 700));
+                for (int offset = 0; record != null && offset < record.length; offset++) {
+                  count += record[offset] == (byte) record.length ? 0 : 1;
+                }
+                count += table.contains(stableHash) ? 0 : 1;
+              }
+              return count;
+            });
+
+    mutate(table, new HashMap<>(), new Random(3), 1_000_000);
+    isDone.set(true);
+
+    assertThat(wrongCount.join()).isZero();
+  }
+
+  @Test
+  void reusesMemoryAcrossRecordSizes() {
+    RecordTable table = new RecordTable(20_000);
+    for (int length = 100; length <= 400; length += 20) {
+      for (int index = 0; index < 20_000; index++) {
+        table.put(getHash(index), new byte[length]);
+      }
+    }
+
+    assertThat(table.getMemoryBytes()).isLessThan(20_000L * 400 * 3 / 2);
+  }
+
+  @Test
+  void keyHashesNeverChange() {
+    assertThat(Long.toHexString(KeyHash.of(KeyHash.FACT, "quote/1"))).isEqualTo("2db7cfbd31125b6d");
+  }
+}
