@@ -3,6 +3,7 @@ package dev.factd.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.factd.cli.cluster.ClusterCommand;
+import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.demo.DemoCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      CredentialsCommand.class,
       StatusCommand.class,
       PutCommand.class,
       GetCommand.class,

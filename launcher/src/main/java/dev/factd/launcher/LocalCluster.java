@@ -54,6 +54,17 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the value of the server's --nodes flag. */
+  public static String formatNodeAddresses(int basePort, int nodeCount) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            id ->
+                "%s=%s:%s:%s"
+                    .formatted(
+                        id, PortBlock.HOST, basePort + id, basePort + PortBlock.PEER_OFFSET + id))
+        .collect(joining(","));
+  }
+
   /** The default is three nodes on free ports, with fault injection and without HTTP. */
   public static final class Builder {
     private final Path directory;
@@ -153,14 +164,7 @@ public final class LocalCluster implements AutoCloseable {
 
     JavaProcess.Builder describeProcess(
         int nodeId, PortBlock ports, Path dataDirectory, Path logFile) {
-      String nodeAddresses =
-          IntStream.range(0, nodeCount)
-              .mapToObj(
-                  id ->
-                      "%s=%s:%s:%s"
-                          .formatted(
-                              id, PortBlock.HOST, ports.getClientPort(id), ports.getPeerPort(id)))
-              .collect(joining(","));
+      String nodeAddresses = formatNodeAddresses(ports.getClientPort(0), nodeCount);
       JavaProcess.Builder process =
           JavaProcess.builder(MAIN_CLASS, logFile)
               .setProfile(JvmProfile.NODE)

@@ -14,7 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class PortBlock implements AutoCloseable {
   static final String HOST = "127.0.0.1";
   static final int MAX_NODE_COUNT = 99;
+  static final int PEER_OFFSET = 100;
 
+  private static final int HTTP_OFFSET = 200;
   private static final int BLOCK_SIZE = 300;
   static final int MAX_BASE_PORT = 65_536 - BLOCK_SIZE;
 
@@ -62,12 +64,12 @@ final class PortBlock implements AutoCloseable {
     return basePort + nodeId;
   }
 
-  int getPeerPort(int nodeId) {
-    return basePort + 100 + nodeId;
+  private int getPeerPort(int nodeId) {
+    return basePort + PEER_OFFSET + nodeId;
   }
 
   int getHttpPort(int nodeId) {
-    return basePort + 200 + nodeId;
+    return basePort + HTTP_OFFSET + nodeId;
   }
 
   @Override

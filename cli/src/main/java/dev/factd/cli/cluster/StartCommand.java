@@ -5,7 +5,10 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.server.security.GenerateCredentialsCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.BindException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -117,6 +121,7 @@ final class StartCommand extends OutputCommand {
             .setDetached(true)
             .addServerArguments(serverArguments.toArray(String[]::new));
     if (settings.isSecure()) {
+      generateCredentials(settings);
       builder.setCredentialsDirectory(directory.getCredentialsDirectory());
     }
     try {
@@ -124,6 +129,20 @@ final class StartCommand extends OutputCommand {
     } catch (BindException e) {
       throw new CommandException(
           ExitStatus.FAILURE, e.getMessage() + ". --base-port 0 gives a new cluster free ports.");
+    }
+  }
+
+  /** Keeps the certificate authority and the tokens of an earlier start. */
+  private void generateCredentials(ClusterSettings settings) {
+    int exitStatus =
+        new CommandLine(new GenerateCredentialsCommand())
+            .setOut(new PrintWriter(Writer.nullWriter()))
+            .execute(
+                "--directory=" + directory.getCredentialsDirectory(),
+                "--nodes="
+                    + LocalCluster.formatNodeAddresses(settings.basePort(), settings.nodeCount()));
+    if (exitStatus != ExitStatus.OK) {
+      throw new CommandException(exitStatus, "No node was started");
     }
   }
 

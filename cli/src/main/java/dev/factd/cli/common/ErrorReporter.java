@@ -1,6 +1,7 @@
 package dev.factd.cli.common;
 
 import dev.factd.client.FactdException;
+import dev.factd.server.http.ProtoJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -38,7 +39,7 @@ public final class ErrorReporter
       Map<String, Object> object = new LinkedHashMap<>();
       object.put("error", failure.getMessage());
       object.put("exit_status", failure.getExitStatus());
-      command.getErr().println(Json.format(object));
+      command.getErr().println(ProtoJson.format(object));
     } else {
       command.getErr().println("factd: " + failure.getMessage());
     }

@@ -2,6 +2,7 @@ package dev.factd.cli.common;
 
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import dev.factd.server.http.ProtoJson;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -11,7 +12,7 @@ public final class LookupFormat {
 
   public static String formatText(String key, LookupResult result) {
     StringBuilder line = new StringBuilder(Text.escapeControls(key));
-    line.append("  ").append(Text.formatEnum(result.getStatus().getValueDescriptor()));
+    line.append("  ").append(ProtoJson.formatEnum(result.getStatus().getValueDescriptor()));
     if (result.getVersion() > 0) {
       line.append("  version ").append(result.getVersion());
     }
@@ -30,13 +31,13 @@ public final class LookupFormat {
   public static Map<String, Object> toJsonObject(String key, LookupResult result) {
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("key", key);
-    object.put("status", Text.formatEnum(result.getStatus().getValueDescriptor()));
+    object.put("status", ProtoJson.formatEnum(result.getStatus().getValueDescriptor()));
     object.put("version", result.getVersion());
     if (result.getStatus() == FactStatus.FACT_STATUS_VALID) {
-      Json.putBytes(object, "value", result.getValue());
+      ProtoJson.putBytes(object, "value", result.getValue());
     }
     if (result.hasStaleValue()) {
-      Json.putBytes(object, "stale_value", result.getStaleValue());
+      ProtoJson.putBytes(object, "stale_value", result.getStaleValue());
     }
     if (!result.getMessage().isEmpty()) {
       object.put("message", result.getMessage());

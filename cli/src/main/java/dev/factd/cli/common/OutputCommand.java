@@ -1,5 +1,6 @@
 package dev.factd.cli.common;
 
+import dev.factd.server.http.ProtoJson;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -22,7 +23,7 @@ public abstract class OutputCommand implements Callable<Integer> {
   /** Prints the text, or with --json the object. Fails if standard output is closed. */
   protected final void printResult(String text, Supplier<?> jsonObject) {
     PrintWriter output = spec.commandLine().getOut();
-    output.println(isJson ? Json.format(jsonObject.get()) : text);
+    output.println(isJson ? ProtoJson.format(jsonObject.get()) : text);
     if (output.checkError()) {
       throw new CommandException(ExitStatus.FAILURE, "Cannot write to standard output");
     }

@@ -1,8 +1,7 @@
 package dev.factd.cli.common;
 
-import com.google.common.base.CaseFormat;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import dev.factd.server.http.ProtoJson;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -13,13 +12,6 @@ import java.util.stream.Collectors;
 public final class Text {
   private Text() {}
 
-  /** Returns the name of an enum value without its type's prefix: VALID for FACT_STATUS_VALID. */
-  public static String formatEnum(EnumValueDescriptor value) {
-    String prefix =
-        CaseFormat.UPPER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, value.getType().getName());
-    return value.getName().replace(prefix + "_", "");
-  }
-
   public static String formatBytes(ByteString bytes) {
     return bytes.isValidUtf8()
         ? escapeControls(bytes.toStringUtf8())
@@ -28,7 +20,7 @@ public final class Text {
 
   /** Returns the text itself, or a JSON string if the text has a control character. */
   public static String escapeControls(String text) {
-    return text.chars().anyMatch(Character::isISOControl) ? Json.format(text) : text;
+    return text.chars().anyMatch(Character::isISOControl) ? ProtoJson.format(text) : text;
   }
 
   public static String formatCount(long count) {

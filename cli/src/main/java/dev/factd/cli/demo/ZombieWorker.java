@@ -1,7 +1,7 @@
 package dev.factd.cli.demo;
 
 import com.google.protobuf.ByteString;
-import dev.factd.cli.common.Text;
+import dev.factd.server.http.ProtoJson;
 import dev.factd.worker.Attempt;
 import dev.factd.worker.Worker;
 import java.time.Duration;
@@ -38,6 +38,7 @@ final class ZombieWorker {
   }
 
   private static void printOutcome(Attempt attempt) {
-    System.out.println(OUTCOME_PREFIX + Text.formatEnum(attempt.outcome().getValueDescriptor()));
+    System.out.println(
+        OUTCOME_PREFIX + ProtoJson.formatEnum(attempt.outcome().getValueDescriptor()));
   }
 }

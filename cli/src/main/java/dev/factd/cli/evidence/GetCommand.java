@@ -3,10 +3,10 @@ package dev.factd.cli.evidence;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.cli.common.Json;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.server.http.ProtoJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,8 @@ public final class GetCommand extends ClientCommand {
         state = "NOT_FOUND";
         exitStatus = ExitStatus.NOT_FOUND;
       }
-      printResult(Text.escapeControls(record.getKey()) + "  " + state, () -> Json.toObject(record));
+      printResult(
+          Text.escapeControls(record.getKey()) + "  " + state, () -> ProtoJson.toObject(record));
     }
     return exitStatus;
   }

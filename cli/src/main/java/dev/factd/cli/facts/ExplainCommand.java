@@ -3,7 +3,6 @@ package dev.factd.cli.facts;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.cli.common.Json;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.ExplainResponse;
@@ -12,6 +11,7 @@ import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.VersionedKey;
+import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,13 +34,13 @@ public final class ExplainCommand extends ClientCommand {
     if (response.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND) {
       throw new CommandException(ExitStatus.NOT_FOUND, "No fact has the key " + key);
     }
-    printResult(formatExplanation(response), () -> Json.toObject(response));
+    printResult(formatExplanation(response), () -> ProtoJson.toObject(response));
     return ExitStatus.OK;
   }
 
   private String formatExplanation(ExplainResponse response) {
     List<String> lines = new ArrayList<>();
-    lines.add(key + "  " + Text.formatEnum(response.getStatus().getValueDescriptor()));
+    lines.add(key + "  " + ProtoJson.formatEnum(response.getStatus().getValueDescriptor()));
     lines.add(
         "definition: %s(%s), on shard %s"
             .formatted(
@@ -64,7 +64,7 @@ public final class ExplainCommand extends ClientCommand {
         ExplainCommand::formatInput);
     addList(lines, "stale because of", response.getStaleCausesList(), ExplainCommand::formatCause);
     if (response.getRepairState() != RepairState.REPAIR_STATE_NONE) {
-      lines.add("repair: " + Text.formatEnum(response.getRepairState().getValueDescriptor()));
+      lines.add("repair: " + ProtoJson.formatEnum(response.getRepairState().getValueDescriptor()));
     }
     addList(lines, "waits for", response.getWaitsForList(), name -> name);
     if (response.getAttemptCount() > 0) {
@@ -101,6 +101,6 @@ public final class ExplainCommand extends ClientCommand {
   }
 
   private static String formatKey(KeyKind kind, String key) {
-    return Text.formatEnum(kind.getValueDescriptor()).toLowerCase(Locale.ROOT) + " " + key;
+    return ProtoJson.formatEnum(kind.getValueDescriptor()).toLowerCase(Locale.ROOT) + " " + key;
   }
 }

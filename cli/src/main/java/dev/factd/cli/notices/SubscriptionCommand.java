@@ -3,11 +3,11 @@ package dev.factd.cli.notices;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.cli.common.Json;
 import dev.factd.cli.status.ClusterSummary;
 import dev.factd.cli.status.StatusTables;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.server.http.ProtoJson;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -65,7 +65,7 @@ public final class SubscriptionCommand {
       List<SubscriptionStatus> subscriptions = summary.getSubscriptions();
       printResult(
           StatusTables.formatSubscriptions(subscriptions),
-          () -> Map.of("subscriptions", subscriptions.stream().map(Json::toObject).toList()));
+          () -> Map.of("subscriptions", subscriptions.stream().map(ProtoJson::toObject).toList()));
       return ExitStatus.OK;
     }
   }

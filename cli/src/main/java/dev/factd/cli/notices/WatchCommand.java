@@ -3,7 +3,6 @@ package dev.factd.cli.notices;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.cli.common.Json;
 import dev.factd.cli.common.LookupFormat;
 import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
@@ -12,6 +11,7 @@ import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ScannedFact;
+import dev.factd.server.http.ProtoJson;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -90,7 +90,7 @@ public final class WatchCommand extends ClientCommand {
   /** Runs on the consumer's thread. The batch is acknowledged only if this returns. */
   private void printBatch(NoticeBatch batch) {
     for (Notice notice : batch.getNoticesList()) {
-      printResult(formatNotice(notice), () -> Json.toObject(notice));
+      printResult(formatNotice(notice), () -> ProtoJson.toObject(notice));
     }
     if (noticeCount.addAndGet(batch.getNoticesCount()) >= maxNoticeCount) {
       countReached.complete(null);

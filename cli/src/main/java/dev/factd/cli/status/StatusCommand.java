@@ -6,7 +6,6 @@ import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.cli.common.Json;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NodeReport;
@@ -14,6 +13,7 @@ import dev.factd.client.RetryableException;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.server.http.ProtoJson;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -139,18 +139,19 @@ public final class StatusCommand extends ClientCommand {
     object.put("lease_count", summary.sumOverLeaders(LeaderStatus::getLeaseCount));
     object.put("held_write_count", summary.getHeldWriteCount());
     object.put("problems", Problems.findProblems(summary));
-    object.put("functions", summary.getFunctions().stream().map(Json::toObject).toList());
-    object.put("subscriptions", summary.getSubscriptions().stream().map(Json::toObject).toList());
+    object.put("functions", summary.getFunctions().stream().map(ProtoJson::toObject).toList());
+    object.put(
+        "subscriptions", summary.getSubscriptions().stream().map(ProtoJson::toObject).toList());
     object.put("nodes", summary.getReports().stream().map(StatusCommand::toNodeObject).toList());
     return object;
   }
 
   private static Map<String, Object> toNodeObject(NodeReport report) {
-    Map<String, Object> object = Json.toObject(report.node());
+    Map<String, Object> object = ProtoJson.toObject(report.node());
     object.put("state", StatusTables.getNodeState(report));
     NodeStatus status = report.status();
     if (status != null) {
-      object.put("status", Json.toObject(status));
+      object.put("status", ProtoJson.toObject(status));
     }
     return object;
   }

@@ -2,10 +2,10 @@ package dev.factd.cli.transfer;
 
 import com.google.protobuf.ByteString;
 import dev.factd.cli.common.Definitions;
-import dev.factd.cli.common.Json;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.KeyKind;
+import dev.factd.server.http.ProtoJson;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Base64;
@@ -60,20 +60,20 @@ final class RowWriter {
       row.put(
           column + Columns.BASE64_SUFFIX, Base64.getEncoder().encodeToString(bytes.toByteArray()));
     } else {
-      Json.putBytes(row, column, bytes);
+      ProtoJson.putBytes(row, column, bytes);
     }
   }
 
   private void putHints(Map<String, Object> row, String column, List<String> keys) {
     if (!keys.isEmpty()) {
-      row.put(column, format == FileFormat.CSV ? Json.format(keys) : keys);
+      row.put(column, format == FileFormat.CSV ? ProtoJson.format(keys) : keys);
     }
   }
 
   private void writeRow(Map<String, Object> row) throws IOException {
     switch (format) {
       case CSV -> CSV_FORMAT.printRecord(output, columns.stream().map(row::get).toArray());
-      case JSONL -> output.append(Json.format(row)).append('\n');
+      case JSONL -> output.append(ProtoJson.format(row)).append('\n');
     }
   }
 
