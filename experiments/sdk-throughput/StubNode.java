@@ -61,7 +61,7 @@ public class StubNode extends FactdGrpc.FactdImplBase {
         executor.schedule(() -> answerRequest(request), 5, TimeUnit.MILLISECONDS);
       }
 
-      void answerRequest(WorkRequest request) {
+      private void answerRequest(WorkRequest request) {
         capacity = request.hasCapacityPerShard() ? request.getCapacityPerShard() : capacity;
         var response = WorkResponse.newBuilder();
         for (ResultBatch batch : request.getResultsList()) {

@@ -1,115 +1,83 @@
 package dev.factd.worker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Unstarted leases, by priority and then in arrival order. Thread-safe. */
+/**
+ * Unstarted leases, by priority and then in arrival order. Thread-safe. It has no lock, because
+ * hundreds of slots form a convoy on one (see journal/sdk-batching.md).
+ */
 final class TaskQueue {
   static final int HIGHEST_PRIORITY = 2;
 
-  private final ReentrantLock lock = new ReentrantLock();
-  private final java.util.concurrent.locks.Condition hasTask = lock.newCondition();
-
   /** Highest priority first. */
-  private final List<ArrayDeque<Task>> queues =
-      List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+  private final List<Queue<Task>> queues =
+      List.of(
+          new ConcurrentLinkedQueue<>(),
+          new ConcurrentLinkedQueue<>(),
+          new ConcurrentLinkedQueue<>());
 
-  private int waiterCount;
+  /** Invariant: permits + slots that hold one >= queued tasks. */
+  private final Semaphore permits = new Semaphore(0);
 
-  /** Slots that were signalled and have not yet taken the lock. */
-  private int wakingCount;
-
-  private int taskCount;
+  /** Tells a slot that a task may have arrived in a queue that its scan had already passed. */
+  private final AtomicLong additionCount = new AtomicLong();
 
   void addTasks(List<Task> tasks) {
-    lock.lock();
-    try {
-      for (Task task : tasks) {
-        queues
-            .get(HIGHEST_PRIORITY - Math.min(task.lease.getPriority(), HIGHEST_PRIORITY))
-            .add(task);
-      }
-      taskCount += tasks.size();
-      wakeSlots();
-    } finally {
-      lock.unlock();
+    for (Task task : tasks) {
+      queues.get(HIGHEST_PRIORITY - Math.min(task.lease.getPriority(), HIGHEST_PRIORITY)).add(task);
     }
+    additionCount.incrementAndGet();
+    permits.release(tasks.size());
   }
 
   Task takeTask() throws InterruptedException {
-    lock.lock();
-    try {
-      while (true) {
-        for (ArrayDeque<Task> queue : queues) {
-          Task task = queue.poll();
-          if (task != null) {
-            taskCount--;
-            wakeSlots();
-            return task;
-          }
-        }
-        waiterCount++;
-        try {
-          hasTask.await();
-        } finally {
-          waiterCount--;
-          wakingCount = Math.max(0, wakingCount - 1);
+    permits.acquire();
+    while (true) {
+      long seenAdditionCount = additionCount.get();
+      for (Queue<Task> queue : queues) {
+        Task task = queue.poll();
+        if (task != null) {
+          return task;
         }
       }
-    } finally {
-      lock.unlock();
+      // With no addition during the scan, the permit was that of a removed task.
+      if (additionCount.get() == seenAdditionCount) {
+        permits.acquire();
+      }
     }
   }
 
   boolean hasIdleSlot() {
-    lock.lock();
-    try {
-      return waiterCount > taskCount;
-    } finally {
-      lock.unlock();
-    }
+    return permits.hasQueuedThreads();
   }
 
   /** Removes the tasks that were received before {@code cutoffNanos}. */
   List<Task> removeOldTasks(long cutoffNanos) {
-    List<Task> removedTasks = new ArrayList<>();
-    lock.lock();
-    try {
-      for (ArrayDeque<Task> queue : queues) {
-        while (!queue.isEmpty() && queue.getFirst().receivedNanos - cutoffNanos < 0) {
-          removedTasks.add(queue.removeFirst());
-        }
-      }
-      taskCount -= removedTasks.size();
-    } finally {
-      lock.unlock();
-    }
-    return removedTasks;
+    return removeSelected(tasks -> tasks.takeWhile(task -> task.receivedNanos - cutoffNanos < 0));
   }
 
   List<Task> removeTasks(Predicate<Task> filter) {
-    List<Task> removedTasks = new ArrayList<>();
-    lock.lock();
-    try {
-      queues.forEach(queue -> queue.removeIf(task -> filter.test(task) && removedTasks.add(task)));
-      taskCount -= removedTasks.size();
-    } finally {
-      lock.unlock();
-    }
-    return removedTasks;
+    return removeSelected(tasks -> tasks.filter(filter));
   }
 
-  /**
-   * Wakes one slot at a time, and that slot wakes the next. Short functions thus drain the queue on
-   * a few threads, without a context switch for each lease.
-   */
-  private void wakeSlots() {
-    if (taskCount > 0 && waiterCount > 0 && wakingCount == 0) {
-      wakingCount++;
-      hasTask.signal();
+  private List<Task> removeSelected(UnaryOperator<Stream<Task>> selector) {
+    List<Task> removedTasks = new ArrayList<>();
+    for (Queue<Task> queue : queues) {
+      for (Task task : selector.apply(queue.stream()).toList()) {
+        // A slot may have taken the task meanwhile.
+        if (queue.remove(task)) {
+          removedTasks.add(task);
+        }
+      }
     }
+    return removedTasks;
   }
 }
