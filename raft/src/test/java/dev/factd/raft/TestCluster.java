@@ -221,6 +221,16 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Commits values until {@code nodeId} has deleted the start of its log. */
+  void commitUntilLogIsCompacted(int nodeId) throws IOException {
+    waitForConvergence();
+    Path firstSegment = listFiles(nodeId, "segment").getFirst();
+    while (Files.exists(firstSegment)) {
+      commitValues(5, 1_000);
+    }
+    waitForConvergence();
+  }
+
   void appendValue(int nodeId, long term, String value) {
     getNode(nodeId).group.append(term, value.getBytes(ISO_8859_1));
   }

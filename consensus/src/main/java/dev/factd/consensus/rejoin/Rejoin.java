@@ -113,8 +113,11 @@ public final class Rejoin {
         host.adoptTerm(state.term() + 1);
       }
     } else if (reply.queryId() == survey.getQuery().id() && !isRestored()) {
-      // This replica may have forgotten the same fences.
-      reply.fencedNodes().forEach(this::fenceNode);
+      if (floor == null) {
+        // This replica may have forgotten the same fences. Copying them in later surveys too would
+        // let replicas pass a fence back and forth for ever.
+        reply.fencedNodes().forEach(this::fenceNode);
+      }
       survey.getReplies().put(senderId, reply);
       if (!newestState.lastEntry().isAtLeast(state.lastEntry())) {
         if (!state.membership().equals(newestState.membership())) {

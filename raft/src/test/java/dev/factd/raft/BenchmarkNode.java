@@ -1,0 +1,122 @@
+package dev.factd.raft;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * One of three processes that experiments/raft/run.py starts. Each group that it leads keeps a
+ * fixed number of entries in flight. An entry holds the time of its append, from a clock that the
+ * processes of one Linux machine share.
+ */
+final class BenchmarkNode implements StateMachine {
+  private static final Recorder LEADER_LATENCY = new Recorder(3);
+  private static final Recorder FOLLOWER_LATENCY = new Recorder(3);
+
+  private final CompletableFuture<ConsensusGroup> group = new CompletableFuture<>();
+  private final int groupId;
+  private final int entryBytes;
+  private final int inFlightCount;
+  private long leaderTerm = -1;
+
+  private BenchmarkNode(int groupId, int entryBytes, int inFlightCount) {
+    this.groupId = groupId;
+    this.entryBytes = entryBytes;
+    this.inFlightCount = inFlightCount;
+  }
+
+  /** Arguments: node id, directory, groups, entry bytes, entries in flight, three addresses. */
+  public static void main(String[] args) throws Exception {
+    TestNode node =
+        new TestNode(
+            Integer.parseInt(args[0]),
+            Map.of(0, args[5], 1, args[6], 2, args[7]),
+            Path.of(args[1]),
+            RaftSettings.createDefault(),
+            error -> {
+              throw new AssertionError(error);
+            });
+    Members members = new Members(List.of(0, 1, 2), List.of());
+    for (int groupId = 0; groupId < Integer.parseInt(args[2]); groupId++) {
+      BenchmarkNode state =
+          new BenchmarkNode(groupId, Integer.parseInt(args[3]), Integer.parseInt(args[4]));
+      Executor executor = Executors.newSingleThreadExecutor();
+      state.group.complete(
+          node.consensus.openGroup(groupId, members, groupId % 3, state, executor));
+    }
+    while (System.in.read() >= 0) {
+      System.out.println(
+          "report" + formatLatency(LEADER_LATENCY) + formatLatency(FOLLOWER_LATENCY));
+    }
+    System.exit(0);
+  }
+
+  private static String formatLatency(Recorder recorder) {
+    Histogram nanos = recorder.getIntervalHistogram();
+    return " %d %d %d"
+        .formatted(
+            nanos.getTotalCount(), nanos.getValueAtPercentile(50), nanos.getValueAtPercentile(99));
+  }
+
+  private void appendEntry() {
+    group
+        .join()
+        .append(leaderTerm, ByteBuffer.allocate(entryBytes).putLong(System.nanoTime()).array());
+  }
+
+  @Override
+  public void applyEntry(long logIndex, long term, byte[] payload) {
+    long latencyNanos = System.nanoTime() - ByteBuffer.wrap(payload).getLong();
+    (term == leaderTerm ? LEADER_LATENCY : FOLLOWER_LATENCY).recordValue(latencyNanos);
+    if (term == leaderTerm) {
+      appendEntry();
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    System.out.println("leader " + groupId + " " + System.nanoTime());
+    leaderTerm = term;
+    for (int index = 0; index < inFlightCount; index++) {
+      appendEntry();
+    }
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leaderTerm = -1;
+  }
+
+  @Override
+  public void onMembersChange(Members members) {}
+
+  @Override
+  public void onCaughtUp() {}
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return new Snapshot() {
+      @Override
+      public void writeTo(OutputStream output) {}
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) {
+    return () -> {};
+  }
+}

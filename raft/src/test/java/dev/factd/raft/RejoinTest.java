@@ -1,0 +1,165 @@
+package dev.factd.raft;
+
+import static dev.factd.raft.TestCluster.assertRemainsTrue;
+import static dev.factd.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejoinTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicaThatLostEntriesWaitsForTheOnlyOtherCopy(boolean isDiskEmpty) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      cluster.saveDisk(1);
+      cluster.isolateNode(2);
+      cluster.commitValues(10, 100);
+      cluster.crashNodes(0, 1);
+      if (isDiskEmpty) {
+        cluster.wipeDisk(1);
+      } else {
+        cluster.restoreDisk(1);
+      }
+      cluster.startNodes(1);
+      cluster.healNetwork();
+
+      waitForDescription(cluster, 1, "nodes [0]");
+      assertRemainsTrue(() -> cluster.findLeader().isEmpty() && !cluster.getState(1).isCaughtUp);
+      assertThat(cluster.getNode(1).group().getVotingTerm()).isEqualTo(ConsensusGroup.RECOVERING);
+      cluster.startNodes(0);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(1).valueCountAtCatchUp).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void recoveringReplicaDoesNotCountTowardCommit() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      long term = cluster.getLeaderTerm(0);
+      cluster.crashNodes(2, 1);
+      cluster.startNodes(1);
+      cluster.appendValue(0, term, "unconfirmed");
+      assertRemainsTrue(() -> cluster.getState(0).getValues().isEmpty());
+      await().until(() -> !cluster.getState(0).isLeader);
+    }
+  }
+
+  @Test
+  void firstStartWaitsForAllThreeVoters() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startNodes(0, 1);
+      waitForDescription(cluster, 0, "nodes [2]");
+      assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+      cluster.startNodes(2);
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void largerGroupRejoinsEmptyReplicaWhileAnotherIsDown(int voterCount) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, voterCount)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1);
+      cluster.wipeDisk(1);
+      cluster.startNodes(1);
+      cluster.waitForConvergence();
+      cluster.commitValues(10, 100);
+
+      cluster.startNodes(0);
+      cluster.waitForConvergence();
+      cluster.moveLeadership(0);
+      cluster.commitValues(1, 100);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void groupOfTwoRebuildsEitherReplica(int wipedId) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.crashNodes(wipedId);
+      cluster.wipeDisk(wipedId);
+      cluster.startNodes(wipedId);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void learnerOfSingleVoterCatchesUpInIdleGroup() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.knownMembers = new Members(List.of(0), List.of(1));
+      cluster.startNodes(0, 1);
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(1);
+      cluster.startNodes(1);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(1).valueCountAtCatchUp).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void trustedDiskEndsTheWaitForMissingReplica() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1);
+      cluster.settings = cluster.settings.withTrustedDisk(true);
+      cluster.startNodes(1);
+      cluster.waitForConvergence();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void survivorsOfLostMajorityFormNewGroup(int survivorCount) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1, 2, 3, 4);
+      List<Integer> survivors = List.of(3, 4).subList(0, survivorCount);
+      cluster.knownMembers = new Members(survivors, List.of());
+      cluster.settings = cluster.settings.withSurvivors(Set.copyOf(survivors));
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(3).reportedMembers).last().isEqualTo(cluster.knownMembers);
+
+      survivors.forEach(cluster::crashNodes);
+      cluster.settings = RaftSettings.createDefault();
+      cluster.startVoters();
+      cluster.waitForConvergence();
+    }
+  }
+
+  private static void waitForDescription(TestCluster cluster, int nodeId, String text) {
+    await().until(() -> cluster.getNode(nodeId).group().describeRecovery().contains(text));
+  }
+}
