@@ -95,11 +95,12 @@ final class WorkerPool {
   void removeWorker(WorkerSession session) {
     WorkerLink link = links.remove(session);
     if (link != null) {
+      // The end of a lease lists its worker's offers again, so the leases end first.
+      leader.leases.revokeAll(link);
       for (FunctionState.Offer offer : link.offers) {
         offer.function.offers.remove(offer);
         refreshFunction(offer.function);
       }
-      leader.leases.revokeAll(link);
     }
   }
 
