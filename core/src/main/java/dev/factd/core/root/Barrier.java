@@ -224,7 +224,10 @@ public final class Barrier {
       }
       targets.add(new Target(round, revision));
     }
-    while (!targets.isEmpty() && targets.getFirst().revision() <= table.getRevision()) {
+    // A restarted node answers nothing until its own replica has caught up.
+    while (host.isCaughtUp()
+        && !targets.isEmpty()
+        && targets.getFirst().revision() <= table.getRevision()) {
       completedRound = targets.remove().round();
       completedNanos = loop.getNanoTime();
       isHealthy = true;
