@@ -39,9 +39,25 @@ public final class Closure {
     return getHash(entryCount + index);
   }
 
-  /** Returns a reader of one varint for each entry. */
+  /**
+   * Returns a reader of one varint for each entry, for {@link #decodeVersion} and {@link
+   * #isAbsent}.
+   */
   public ByteReader readVersions() {
     return new ByteReader(bytes, hashesOffset + (entryCount + segmentCount) * Long.BYTES);
+  }
+
+  /** An absent record has the version of its tombstone, or 0. */
+  static long encodeVersion(long version, boolean isAbsent) {
+    return version << 1 | (isAbsent ? 1 : 0);
+  }
+
+  public static long decodeVersion(long encodedVersion) {
+    return encodedVersion >>> 1;
+  }
+
+  public static boolean isAbsent(long encodedVersion) {
+    return (encodedVersion & 1) != 0;
   }
 
   /** Returns the index of an entry, or -1. */
@@ -67,7 +83,7 @@ public final class Closure {
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);
-      if (evidence.getVersion(hash) > versions.readVarint()) {
+      if (evidence.getVersion(hash) > decodeVersion(versions.readVarint())) {
         return hash;
       }
     }
@@ -81,6 +97,6 @@ public final class Closure {
     for (int skipped = 0; skipped < index; skipped++) {
       versions.readVarint();
     }
-    return index >= 0 && evidence.getVersion(hash) <= versions.readVarint();
+    return index >= 0 && evidence.getVersion(hash) <= decodeVersion(versions.readVarint());
   }
 }

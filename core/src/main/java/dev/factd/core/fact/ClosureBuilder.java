@@ -19,6 +19,14 @@ public final class ClosureBuilder {
   private boolean isSorted = true;
 
   public void addEntry(long hash, long version) {
+    addEncodedEntry(hash, Closure.encodeVersion(version, false));
+  }
+
+  public void addEvidence(InputRef input) {
+    addEncodedEntry(input.getHash(), Closure.encodeVersion(input.getVersion(), input.isAbsent()));
+  }
+
+  private void addEncodedEntry(long hash, long version) {
     if (count >= INSERTION_LIMIT) {
       hashes = LongArrays.grow(hashes, count + 1);
       versions = LongArrays.grow(versions, count + 1);
@@ -47,7 +55,7 @@ public final class ClosureBuilder {
   public void addClosure(Closure closure) {
     ByteReader reader = closure.readVersions();
     for (int index = 0; index < closure.getEntryCount(); index++) {
-      addEntry(closure.getHash(index), reader.readVarint());
+      addEncodedEntry(closure.getHash(index), reader.readVarint());
     }
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       addSegment(closure.getSegmentId(index));

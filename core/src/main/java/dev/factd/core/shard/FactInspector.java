@@ -91,7 +91,9 @@ final class FactInspector {
     List<VersionedKey> evidence = new ArrayList<>();
     for (int index = 0; index < closure.getEntryCount(); index++) {
       long entryHash = closure.getHash(index);
-      long usedVersion = versions.readVarint();
+      long encodedVersion = versions.readVarint();
+      long usedVersion = Closure.decodeVersion(encodedVersion);
+      long publicVersion = Closure.isAbsent(encodedVersion) ? 0 : usedVersion;
       RootRecord row = leader.evidence.getRecord(entryHash);
       int kind = KeyHash.getKind(entryHash);
       String name =
@@ -99,18 +101,16 @@ final class FactInspector {
               ? row.key().toStringUtf8()
               : names.getOrDefault(entryHash, "#" + Long.toHexString(entryHash));
       if (kind == KeyHash.EVIDENCE) {
-        boolean wasAbsent = row != null && row.isDeleted() && row.version() == usedVersion;
-        evidence.add(
-            VersionedKey.newBuilder().setKey(name).setVersion(wasAbsent ? 0 : usedVersion).build());
+        evidence.add(VersionedKey.newBuilder().setKey(name).setVersion(publicVersion).build());
       }
       long currentVersion = row == null ? 0 : row.version();
-      boolean wasDropped = row == null && usedVersion > 0 && record.hasStaleMark();
+      boolean wasDropped = row == null && publicVersion > 0 && record.hasStaleMark();
       if (currentVersion > usedVersion || wasDropped) {
         response.addStaleCauses(
             StaleCause.newBuilder()
                 .setKindValue(kind)
                 .setKey(name)
-                .setUsedVersion(usedVersion)
+                .setUsedVersion(publicVersion)
                 .setCurrentVersion(currentVersion));
       }
     }

@@ -22,7 +22,7 @@ record ResolvedInput(InputRef ref, long valueVersion, ByteString value, @Nullabl
 
   void addTo(ClosureBuilder closure) {
     if (fact == null) {
-      closure.addEntry(ref.getHash(), ref.getVersion());
+      closure.addEvidence(ref);
     } else {
       closure.addClosure(fact.getClosure());
     }

@@ -70,7 +70,7 @@ final class Sweeper {
     ByteReader versions = closure.readVersions();
     for (int index = 0; index < closure.getEntryCount(); index++) {
       long hash = closure.getHash(index);
-      if (leader.evidence.getVersion(hash) > versions.readVarint()
+      if (leader.evidence.getVersion(hash) > Closure.decodeVersion(versions.readVarint())
           && leader.evidence.isTombstone(hash)) {
         return true;
       }

@@ -87,7 +87,7 @@ class FactRecordTest {
     ByteReader versions = closure.readVersions();
     for (int index = 0; index < closure.getEntryCount(); index++) {
       assertThat(closure.findEntry(closure.getHash(index))).isEqualTo(index);
-      actual.put(closure.getHash(index), versions.readVarint());
+      actual.put(closure.getHash(index), Closure.decodeVersion(versions.readVarint()));
     }
     assertThat(actual).isEqualTo(expected);
   }
