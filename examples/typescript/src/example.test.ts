@@ -45,7 +45,8 @@ test("a change is repaired by the worker and reaches the subscriber", { timeout:
   const name = `typescript-${clientId}`;
   await callUnary((options, done) => node.subscribe({ name, prefix }, options, done));
   startProgram("worker.js");
-  const notices = createInterface(startProgram("subscriber.js", name, prefix).stdout)[Symbol.asyncIterator]();
+  const subscriber = startProgram("subscriber.js", name, prefix);
+  const notices = createInterface(subscriber.stdout)[Symbol.asyncIterator]();
   await putEvidence("price", "40");
   const definitions = Object.entries({
     total: `fact:${prefix}subtotal,evidence:${prefix}fee`,
@@ -65,5 +66,6 @@ test("a change is repaired by the worker and reaches the subscriber", { timeout:
 
   await putEvidence("price", "text");
   assert.match((await lookUpFact("subtotal", 200)).message, /price is not a number/);
+  subscriber.kill();
   await callUnary((options, done) => node.unsubscribe({ name }, options, done));
 });

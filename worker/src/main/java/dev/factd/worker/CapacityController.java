@@ -10,6 +10,12 @@ final class CapacityController {
   /** Covers the time from a result to the lease that replaces it. */
   private static final double PREFETCH_NANOS = 20e6;
 
+  /**
+   * A new storm may run slower functions than the last, so a deeper prefetch is reached by
+   * doubling.
+   */
+  private static final double MAX_INITIAL_LEASES_PER_SLOT = 6;
+
   private static final int MAX_PREFETCH_COUNT = 8192;
   private static final double MAX_PREFETCH_BYTES = 64 << 20;
 
@@ -46,7 +52,7 @@ final class CapacityController {
 
   void recordComputeTime(long computeNanos) {
     double weight = Math.max(1.0 / ++sampleCount, MIN_SAMPLE_WEIGHT);
-    // The first runs include class loading, and one outlier must not end the prefetch for long.
+    // One outlier must not end the prefetch for long.
     meanComputeNanos +=
         (Math.min((double) computeNanos, 50 * PREFETCH_NANOS) - meanComputeNanos) * weight;
   }
@@ -57,7 +63,8 @@ final class CapacityController {
     int maxPeak = Arrays.stream(peakCounts).max().orElse(0);
     System.arraycopy(leaseCounts, 0, peakCounts, 0, leaseCounts.length);
     double targetCount = slotCount + getPrefetchCount();
-    double evenCapacity = targetCount / Math.max(1, shardCount);
+    double evenCapacity =
+        Math.min(targetCount, MAX_INITIAL_LEASES_PER_SLOT * slotCount) / Math.max(1, shardCount);
     // The busiest shard gets its share of the target, but at most twice what it uses. A trickle on
     // one shard would otherwise let every shard grant the whole target when a storm starts.
     double busiestCapacity = Math.min(targetCount * maxPeak / Math.max(1, peakSum), 2.0 * maxPeak);

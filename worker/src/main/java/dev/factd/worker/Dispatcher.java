@@ -52,6 +52,7 @@ final class Dispatcher {
 
   private final Cluster cluster;
   private final WorkerHello hello;
+  private final int slotCount;
   private final TaskQueue queue;
   private final @Nullable Consumer<Attempt> listener;
   private final CapacityController capacityController;
@@ -68,8 +69,9 @@ final class Dispatcher {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long flushNanos = System.nanoTime();
   private int capacity;
+  private long computedCount;
 
-  /** Leases were released for lack of a slot, and no slot has become idle since. */
+  /** Leases were released because long functions fill the slots, and none has become idle since. */
   private boolean isSaturated;
 
   private boolean isDraining;
@@ -83,6 +85,7 @@ final class Dispatcher {
       @Nullable Consumer<Attempt> listener) {
     this.cluster = cluster;
     this.hello = hello;
+    this.slotCount = slotCount;
     this.queue = queue;
     this.listener = listener;
     capacityController = new CapacityController(slotCount);
@@ -172,6 +175,7 @@ final class Dispatcher {
     List<Task> newTasks = new ArrayList<>(batch.getLeasesCount());
     for (Lease lease : batch.getLeasesList()) {
       Task task = new Task(batch, lease, stream, nowNanos);
+      task.computedCountAtReceipt = computedCount;
       tasks.put(task.id, task);
       newTasks.add(task);
     }
@@ -241,6 +245,7 @@ final class Dispatcher {
         task != null && !isStopped;
         task = computedTasks.poll()) {
       flushNanos = nowNanos;
+      computedCount++;
       capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
       if (task.kind == Attempt.Kind.ABORTED) {
         finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
@@ -342,7 +347,10 @@ final class Dispatcher {
     }
     long nowNanos = System.nanoTime();
     List<Task> overdueTasks = queue.removeOldTasks(nowNanos - MAX_QUEUE_NANOS);
-    isSaturated |= !overdueTasks.isEmpty();
+    // Leases also wait behind higher priorities, while the slots do turn over.
+    isSaturated |=
+        overdueTasks.stream()
+            .anyMatch(task -> computedCount - task.computedCountAtReceipt < slotCount);
     // The capacity goes first, or the server would grant the released leases here again.
     updateCapacity();
     releaseTasks(overdueTasks);

@@ -22,6 +22,9 @@ final class Task {
   final WorkStream grantingStream;
   final long receivedNanos;
 
+  /** How many functions the worker had run when this lease arrived. */
+  long computedCountAtReceipt;
+
   // The computation's fields.
   Attempt.Kind kind = Attempt.Kind.DROPPED;
   Result result = Result.getDefaultInstance();

@@ -2,6 +2,7 @@ package dev.factd.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CapacityControllerTest {
@@ -30,6 +31,14 @@ class CapacityControllerTest {
     assertThat(controller.updateCapacity(12)).isEqualTo(40);
     controller.addLeases(3, 200, 20_000);
     assertThat(controller.updateCapacity(12)).isEqualTo(240);
+  }
+
+  @Test
+  void deepPrefetchStartsOnlyWhenLeasesArrive() {
+    controller.recordComputeTime(1000);
+    assertThat(controller.updateCapacity(12)).isEqualTo(20);
+    IntStream.range(0, 12).forEach(shard -> controller.addLeases(shard, 20, 2000));
+    assertThat(controller.updateCapacity(12)).isEqualTo(40);
   }
 
   @Test
