@@ -18,6 +18,8 @@ final class LeaseTable {
 
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  // A healthy worker that holds no lease may stay silent, so a suspension must end by itself.
+  private static final long MAX_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_ENDED_COUNT = 1 << 16;
   private static final int SMALL_LANE_SIZE = 16;
   private static final int LOSSES_BEFORE_FAILURE = 3;
@@ -162,7 +164,9 @@ final class LeaseTable {
     checkedNanos = now;
     for (WorkerLink worker : leader.workers.getLinks()) {
       long heardNanos = worker.session.getHeardNanos();
-      if (worker.isSuspended && heardNanos - worker.suspendedNanos > 0) {
+      if (worker.isSuspended
+          && (heardNanos - worker.suspendedNanos > 0
+              || now - worker.suspendedNanos > MAX_SUSPENSION_NANOS)) {
         worker.isSuspended = false;
         worker.listOffers();
       }

@@ -21,17 +21,21 @@ final class WorkerLink {
   /** The size of the inputs attached to {@code leases}. */
   long leasedBytes;
 
-  /** The worker lost leases by its silence, and gets none until it is heard after this time. */
+  /** The worker lost leases by its silence, at this time, and gets none for a while. */
   long suspendedNanos;
 
   boolean isSuspended;
+
+  /** A barrier and a leadership check have passed since this leader learned of the stream. */
+  boolean isAdmitted;
 
   WorkerLink(WorkerSession session) {
     this.session = session;
   }
 
   boolean hasCapacity(int factor) {
-    return !isSuspended
+    return isAdmitted
+        && !isSuspended
         && leases.size() < (long) factor * session.getCapacity()
         && leasedBytes < MAX_LEASED_BYTES;
   }

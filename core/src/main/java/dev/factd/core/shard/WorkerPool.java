@@ -90,6 +90,19 @@ final class WorkerPool {
       function.offers.add(leader.random.nextInt(function.offers.size() + 1), offer);
       refreshFunction(function);
     }
+    admitWorker(link);
+  }
+
+  /** A barrier that started before the stream arrived must not grant leases on it. */
+  private void admitWorker(WorkerLink link) {
+    if (links.containsKey(link.session)) {
+      leader.replica.runAsConfirmedLeader(
+          _ -> {
+            link.isAdmitted = true;
+            onCapacityChange(link.session);
+          },
+          _ -> leader.execute(() -> admitWorker(link)));
+    }
   }
 
   void removeWorker(WorkerSession session) {
