@@ -2,6 +2,7 @@ package dev.factd.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.factd.bench.BenchCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.common.ErrorReporter;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
       HoldCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

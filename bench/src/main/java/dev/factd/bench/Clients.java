@@ -1,0 +1,38 @@
+package dev.factd.bench;
+
+import dev.factd.checker.history.Event;
+import dev.factd.client.ClientOptions;
+import dev.factd.protocol.FactStatus;
+import java.time.Duration;
+import java.util.List;
+
+/** How every process of a run uses the SDK. */
+public final class Clients {
+  /** The timeout of a request, and so the latency with which a refused request is counted. */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Open-loop traffic accumulates while the cluster is unavailable. */
+  private static final int MAX_PENDING_COUNT = 2_000_000;
+
+  private Clients() {}
+
+  public static ClientOptions createOptions(List<String> endpoints) {
+    return ClientOptions.of(endpoints)
+        .withTimeout(REQUEST_TIMEOUT)
+        .withMaxPendingCount(MAX_PENDING_COUNT);
+  }
+
+  public static String getSubscriptionName(int subscriber) {
+    return "bench-" + subscriber;
+  }
+
+  public static Event.Status toHistoryStatus(FactStatus status) {
+    return switch (status) {
+      case FACT_STATUS_VALID -> Event.Status.VALID;
+      case FACT_STATUS_STALE -> Event.Status.STALE;
+      case FACT_STATUS_FAILED -> Event.Status.FAILED;
+      case FACT_STATUS_NOT_FOUND -> Event.Status.NOT_FOUND;
+      case FACT_STATUS_REFUSED, UNRECOGNIZED -> Event.Status.REFUSED;
+    };
+  }
+}

@@ -1,0 +1,80 @@
+package dev.factd.bench.control;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/**
+ * Length-prefixed JSON {@link Message}s over TCP. Any thread may send; one thread receives. Hints
+ * are sent by the connection's own thread.
+ */
+public final class Connection implements AutoCloseable {
+  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+  private static final int MAX_QUEUED_HINT_COUNT = 1024;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .registerSubtypes(Message.class.getPermittedSubclasses())
+          .registerSubtypes(Message.Request.class.getPermittedSubclasses())
+          .build();
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final BlockingQueue<Message> hints = new ArrayBlockingQueue<>(MAX_QUEUED_HINT_COUNT);
+  private final Thread hintSender;
+
+  public Connection(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    hintSender = Thread.ofPlatform().daemon().name("bench-hints").start(this::sendHints);
+  }
+
+  public void sendMessage(Message message) throws IOException {
+    byte[] json = MAPPER.writerFor(Message.class).writeValueAsBytes(message);
+    synchronized (output) {
+      output.writeInt(json.length);
+      output.write(json);
+      output.flush();
+    }
+  }
+
+  /** Queues a message whose loss is harmless. Never blocks: a full queue drops the message. */
+  public void offerHint(Message message) {
+    var _ = hints.offer(message);
+  }
+
+  public Message receiveMessage() throws IOException {
+    int length = input.readInt();
+    if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      throw new IOException(
+          "Control message length " + length + " is outside 0 to " + MAX_MESSAGE_BYTES);
+    }
+    byte[] json = new byte[length];
+    input.readFully(json);
+    return MAPPER.readValue(json, Message.class);
+  }
+
+  @Override
+  public void close() throws IOException {
+    hintSender.interrupt();
+    socket.close();
+  }
+
+  private void sendHints() {
+    try {
+      while (true) {
+        sendMessage(hints.take());
+      }
+    } catch (IOException | InterruptedException _) {
+      // The connection is closed, which the receiving thread reports.
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.factd.bench.control;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.factd.bench.workload.Workload;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The protocol between the coordinator and a participant. A participant sends {@link Hello}, gets
+ * {@link Configure}, and answers each {@link Request} with {@link Done}, in order. Times are on the
+ * coordinator's clock unless a message says otherwise.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
+public sealed interface Message {
+  /** The index of a participant that the operator started; the coordinator assigns one. */
+  int UNASSIGNED_INDEX = -1;
+
+  /** From the coordinator; answered by {@link Done}. */
+  sealed interface Request extends Message {}
+
+  /** {@code sendNanos} is on the participant's clock. */
+  record Hello(Role role, int index, long sendNanos) implements Message {}
+
+  /** The coordinator needs no such participant. */
+  record Refusal(String cause) implements Message {}
+
+  /** {@code count} is the result of {@link RunClosedLoop}, and otherwise 0. */
+  record Done(long count) implements Message {}
+
+  /**
+   * Starts the role.
+   *
+   * @param index among the {@code roleCount} participants of the role
+   * @param clockId 0 if the participant shares the coordinator's clock
+   * @param workload without its events
+   */
+  record Configure(
+      int index,
+      int roleCount,
+      long clockId,
+      List<String> endpoints,
+      Workload workload,
+      List<Burst> bursts,
+      Settings settings)
+      implements Request {}
+
+  /** Lookups that run for part of the measurement. */
+  record Burst(double atSeconds, double durationSeconds, Workload.Lookups lookups) {}
+
+  /**
+   * The state that changes during a run.
+   *
+   * @param isMeasuring whether functions sleep and timing samples are recorded
+   * @param functionVersions the versions above 1, by function
+   * @param isForwardingNotices whether subscriber 0 sends {@link KnownNotices}
+   */
+  record Settings(
+      boolean isMeasuring, Map<String, Integer> functionVersions, boolean isForwardingNotices)
+      implements Request {}
+
+  /** Sends the workload's lookups. Those before {@code startNanos} are checked but not timed. */
+  record RunOpenLoop(long warmupStartNanos, long startNanos) implements Request {}
+
+  /** Looks up as fast as possible until endNanos, and counts the answers from startNanos. */
+  record RunClosedLoop(String family, long startNanos, long endNanos) implements Request {}
+
+  /** The subscriber records its next batch and never acknowledges it. */
+  record WithholdAcknowledgement() implements Request {}
+
+  /** The participant stops, uploads its files unless they are local, and exits. */
+  record Finish() implements Request {}
+
+  /** The next bytes of a history or sample file of the participant. */
+  record FileChunk(int fileIndex, String extension, byte[] content) implements Message {}
+
+  /** Sent periodically by a participant with its own clock, on which {@code sendNanos} is. */
+  record Heartbeat(long sendNanos) implements Message {}
+
+  /** An upper bound of the coordinator's time minus the participant's time. */
+  record ClockOffset(long offsetNanos) implements Message {}
+
+  /** A write was acknowledged with this revision. */
+  record KnownRevision(long revision) implements Message {}
+
+  /** Notices were delivered for these facts, with these versions. */
+  record KnownNotices(int[] facts, long[] versions) implements Message {}
+}

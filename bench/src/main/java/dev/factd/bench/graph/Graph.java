@@ -1,0 +1,161 @@
+package dev.factd.bench.graph;
+
+import dev.factd.bench.workload.Workload;
+import dev.factd.checker.Oracle;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.KeyKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A workload's dependency graph, computed on demand from the seed, with no state per key. Facts and
+ * evidence records each have dense ids, in the order of their families, so every input fact has a
+ * lower id than its dependents. Immutable.
+ */
+public final class Graph implements Oracle {
+  private final long seed;
+  private final Map<String, Family> familiesByName = new HashMap<>();
+  private final Family[] evidenceFamilies;
+  private final Family[] factFamilies;
+  private final FactFunctionModel[] functions;
+  private final int recordCount;
+
+  public Graph(Workload workload) {
+    seed = workload.seed();
+    List<Family> evidence = new ArrayList<>();
+    workload
+        .evidence()
+        .forEach(e -> addFamily(evidence, e.name(), false, e.count(), e.valueBytes()));
+    List<Family> facts = new ArrayList<>();
+    workload.facts().forEach(f -> addFamily(facts, f.name(), true, f.count(), f.valueBytes()));
+    evidenceFamilies = evidence.toArray(Family[]::new);
+    factFamilies = facts.toArray(Family[]::new);
+    recordCount = evidence.stream().mapToInt(Family::count).sum();
+    functions = new FactFunctionModel[facts.size()];
+    for (int index = 0; index < functions.length; index++) {
+      Family family = facts.get(index);
+      functions[index] =
+          new FactFunctionModel(
+              family,
+              workload.facts().get(index),
+              deriveSeed("function " + family.name()),
+              this::getFamily);
+    }
+  }
+
+  /** Returns a seed that depends on the workload's seed and on {@code purpose}. */
+  public long deriveSeed(String purpose) {
+    return Hashes.combine(Hashes.combine(0, seed), purpose.hashCode());
+  }
+
+  public Family getFamily(String name) {
+    return Objects.requireNonNull(familiesByName.get(name), name);
+  }
+
+  public List<Family> getEvidenceFamilies() {
+    return List.of(evidenceFamilies);
+  }
+
+  public List<FactFunctionModel> getFunctions() {
+    return List.of(functions);
+  }
+
+  public FactFunctionModel getFunction(int fact) {
+    return functions[findFamilyIndex(factFamilies, fact)];
+  }
+
+  public Family getEvidenceFamily(int evidence) {
+    return evidenceFamilies[findFamilyIndex(evidenceFamilies, evidence)];
+  }
+
+  /** Returns the family of an input reference. */
+  public Family getInputFamily(int reference) {
+    return reference < 0 ? getFunction(~reference).getFamily() : getEvidenceFamily(reference);
+  }
+
+  public InputKey getInputKey(int reference) {
+    return InputKey.newBuilder()
+        .setKind(reference < 0 ? KeyKind.KEY_KIND_FACT : KeyKind.KEY_KIND_EVIDENCE)
+        .setKey(reference < 0 ? getFactKey(~reference) : getEvidenceKey(reference))
+        .build();
+  }
+
+  /** Returns the id of a fact key or an evidence key. */
+  public int parseId(String key) {
+    return getFamily(key.substring(0, key.lastIndexOf('/'))).parseId(key);
+  }
+
+  /** Returns the digest of a record's value. Generation 0 is the value of the initial load. */
+  public long computeEvidenceDigest(int evidence, long generation) {
+    // The odd multiplier keeps consecutive generations distinct after truncation.
+    long hash = Hashes.combine(seed, evidence) + generation * 0xD1B54A32D192ED03L;
+    return Values.toDigest(hash, getEvidenceFamily(evidence).valueBytes());
+  }
+
+  /** Returns the number of evidence records, without the ids that model function versions. */
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the evidence id that models the version of a family's function. */
+  public int getFunctionVersionId(Family family) {
+    return recordCount + findFamilyIndex(factFamilies, family.firstId());
+  }
+
+  @Override
+  public int getFactCount() {
+    return factFamilies[factFamilies.length - 1].getEndId();
+  }
+
+  @Override
+  public int getEvidenceCount() {
+    return recordCount + functions.length;
+  }
+
+  @Override
+  public long computeDigest(int fact, Inputs inputs) {
+    int functionIndex = findFamilyIndex(factFamilies, fact);
+    inputs.readEvidence(recordCount + functionIndex);
+    return functions[functionIndex].computeDigest(
+        fact,
+        references -> {
+          long[] digests = new long[references.length];
+          for (int index = 0; index < digests.length; index++) {
+            int reference = references[index];
+            digests[index] =
+                reference < 0 ? inputs.readFact(~reference) : inputs.readEvidence(reference);
+          }
+          return digests;
+        });
+  }
+
+  @Override
+  public String getFactKey(int fact) {
+    return getFunction(fact).getFamily().getKey(fact);
+  }
+
+  @Override
+  public String getEvidenceKey(int evidence) {
+    return evidence < recordCount
+        ? getEvidenceFamily(evidence).getKey(evidence)
+        : "function " + factFamilies[evidence - recordCount].name();
+  }
+
+  private void addFamily(
+      List<Family> families, String name, boolean isFact, int count, int valueBytes) {
+    int firstId = families.isEmpty() ? 0 : families.getLast().getEndId();
+    families.add(new Family(name, isFact, firstId, count, valueBytes));
+    familiesByName.put(name, families.getLast());
+  }
+
+  private static int findFamilyIndex(Family[] families, int id) {
+    int index = families.length - 1;
+    while (families[index].firstId() > id) {
+      index--;
+    }
+    return index;
+  }
+}

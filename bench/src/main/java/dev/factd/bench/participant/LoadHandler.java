@@ -1,0 +1,175 @@
+package dev.factd.bench.participant;
+
+import dev.factd.bench.control.Message;
+import dev.factd.bench.graph.Dependents;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
+import dev.factd.bench.graph.IndexSampler;
+import dev.factd.bench.sample.LookupSample;
+import dev.factd.bench.sample.SampleWriter;
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.timing.OpenLoop;
+import dev.factd.bench.timing.Sleeps;
+import dev.factd.bench.workload.Workload;
+import dev.factd.checker.history.Event;
+import dev.factd.client.LookupOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+
+/** A load generator process. The request thread sends, and the SDK's I/O threads record. */
+final class LoadHandler implements RoleHandler {
+  private static final int CLOSED_LOOP_CLIENT_COUNT = 3;
+  private static final Workload.Selector CLOSED_LOOP_SELECTOR =
+      new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
+
+  /** One entry of {@code lookups} or one lookup_burst, with its sequence of facts. */
+  private record Traffic(Message.Burst burst, boolean hasWarmup, LongToIntFunction facts) {}
+
+  private final RoleContext context;
+  private final Graph graph;
+  private final RemoteKnowledge knowledge;
+  private final SampleWriter<LookupSample> samples;
+  private final List<LookupClient> clients = new ArrayList<>();
+  private final List<Traffic> trafficEntries = new ArrayList<>();
+
+  LoadHandler(RoleContext context) throws IOException {
+    this.context = context;
+    graph = context.graph();
+    knowledge = context.knowledge();
+    samples = new SampleWriter<>(context.directory(), LookupSample.FORMAT);
+    Workload workload = context.configuration().workload();
+    for (Workload.Lookups lookups : workload.lookups()) {
+      addTraffic(new Message.Burst(0, workload.durationSeconds(), lookups), true);
+    }
+    context.configuration().bursts().forEach(burst -> addTraffic(burst, false));
+  }
+
+  @Override
+  public long handleRequest(Message.Request request) throws InterruptedException {
+    if (request instanceof Message.RunClosedLoop closedLoop) {
+      return runClosedLoop(closedLoop);
+    }
+    if (request instanceof Message.RunOpenLoop openLoop) {
+      runOpenLoop(openLoop);
+    }
+    return 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    clients.forEach(LookupClient::close);
+    samples.close();
+  }
+
+  private void addTraffic(Message.Burst burst, boolean hasWarmup) {
+    Workload.Lookups lookups = burst.lookups();
+    Family family = graph.getFamily(lookups.from());
+    String purpose = "lookups " + trafficEntries.size();
+    if (lookups.dependentsOf() == null) {
+      IndexSampler sampler = createSampler(lookups.selector(), family, family.count(), purpose);
+      trafficEntries.add(
+          new Traffic(burst, hasWarmup, draw -> family.firstId() + sampler.sampleIndex(draw)));
+      return;
+    }
+    int evidence = graph.parseId(lookups.dependentsOf());
+    int[] facts =
+        new Dependents(graph, id -> id == evidence, id -> graph.computeEvidenceDigest(id, 0))
+            .listFacts(family);
+    if (facts.length > 0) {
+      IndexSampler sampler = createSampler(lookups.selector(), family, facts.length, purpose);
+      trafficEntries.add(new Traffic(burst, hasWarmup, draw -> facts[sampler.sampleIndex(draw)]));
+    }
+  }
+
+  private IndexSampler createSampler(
+      Workload.Selector selector, Family family, int size, String purpose) {
+    return IndexSampler.create(
+        selector, size, graph.deriveSeed("ranks " + family.name()), graph.deriveSeed(purpose));
+  }
+
+  private LookupClient createClient() {
+    clients.add(new LookupClient(context));
+    return clients.getLast();
+  }
+
+  private void runOpenLoop(Message.RunOpenLoop request) throws InterruptedException {
+    LookupClient client = createClient();
+    long startNanos = knowledge.toLocalNanos(request.startNanos());
+    long endNanos =
+        startNanos + Sleeps.toNanos(context.configuration().workload().durationSeconds());
+    List<OpenLoop.Schedule> schedules = new ArrayList<>();
+    for (Traffic traffic : trafficEntries) {
+      Message.Burst burst = traffic.burst();
+      double callRate = burst.lookups().ratePerSecond() / burst.lookups().batchSize();
+      long fromNanos = startNanos + Sleeps.toNanos(burst.atSeconds());
+      long toNanos = Math.min(endNanos, fromNanos + Sleeps.toNanos(burst.durationSeconds()));
+      schedules.add(
+          new OpenLoop.Schedule(fromNanos, toNanos, callRate, createSender(client, traffic, true)));
+      if (traffic.hasWarmup()) {
+        long warmupNanos = knowledge.toLocalNanos(request.warmupStartNanos());
+        schedules.add(
+            new OpenLoop.Schedule(
+                warmupNanos, startNanos, callRate, createSender(client, traffic, false)));
+      }
+    }
+    OpenLoop.runSchedules(schedules, context.getIndex(), context.configuration().roleCount());
+    client.waitUntilIdle();
+  }
+
+  private OpenLoop.Sender createSender(LookupClient client, Traffic traffic, boolean isMeasured) {
+    Workload.Lookups lookups = traffic.burst().lookups();
+    Family family = graph.getFamily(lookups.from());
+    LookupOptions options = new LookupOptions(lookups.waitMillis(), false);
+    // The warm-up draws other facts than the measurement.
+    long firstDraw = isMeasured ? 0 : 1L << 48;
+    return (requestNumber, scheduledNanos) -> {
+      LookupClient.Listener listener = lookup -> recordSample(lookup, lookups, scheduledNanos);
+      long draw = firstDraw + requestNumber * lookups.batchSize();
+      if (lookups.batchSize() == 1) {
+        client.startLookup(family, traffic.facts().applyAsInt(draw), options, listener);
+        return;
+      }
+      int[] facts = new int[lookups.batchSize()];
+      for (int index = 0; index < facts.length; index++) {
+        facts[index] = traffic.facts().applyAsInt(draw + index);
+      }
+      client.startBatch(family, facts, options, listener);
+    };
+  }
+
+  private void recordSample(Event.Lookup lookup, Workload.Lookups lookups, long scheduledNanos) {
+    long endNanos = knowledge.toCoordinatorNanos(lookup.endNanos());
+    samples.append(
+        new LookupSample(
+            lookup.fact(),
+            (short) context.getIndex(),
+            lookup.status() == Event.Status.REFUSED,
+            lookup.status() == Event.Status.VALID,
+            lookups.waitMillis(),
+            (int) lookup.version(),
+            endNanos - (lookup.endNanos() - scheduledNanos),
+            endNanos));
+  }
+
+  private long runClosedLoop(Message.RunClosedLoop request) throws InterruptedException {
+    Family family = graph.getFamily(request.family());
+    Interval window =
+        new Interval(
+            knowledge.toLocalNanos(request.startNanos()),
+            knowledge.toLocalNanos(request.endNanos()));
+    List<ClosedLoopLookups> loops = new ArrayList<>();
+    for (int index = 0; index < CLOSED_LOOP_CLIENT_COUNT; index++) {
+      String purpose = "closed loop " + context.getIndex() + " " + index;
+      IndexSampler sampler = createSampler(CLOSED_LOOP_SELECTOR, family, family.count(), purpose);
+      loops.add(new ClosedLoopLookups(createClient(), family, sampler, window));
+    }
+    loops.forEach(ClosedLoopLookups::start);
+    Sleeps.sleepUntil(window.endNanos());
+    for (LookupClient client : clients) {
+      client.waitUntilIdle();
+    }
+    return loops.stream().mapToLong(ClosedLoopLookups::getAnswerCount).sum();
+  }
+}

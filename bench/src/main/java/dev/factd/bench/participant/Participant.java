@@ -1,0 +1,123 @@
+package dev.factd.bench.participant;
+
+import com.google.common.io.MoreFiles;
+import dev.factd.bench.control.Connection;
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.stream.Stream;
+
+/**
+ * A participant's side of the control protocol. The calling thread executes requests, and a
+ * receiver thread applies hints meanwhile.
+ */
+final class Participant {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
+  private static final int UPLOAD_CHUNK_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
+
+  private final Connection connection;
+  private final Role role;
+  private final Path directory;
+  private final boolean isRemote;
+  private final RemoteKnowledge knowledge;
+  private final BlockingQueue<Message> requests =
+      new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
+
+  Participant(Connection connection, Role role, Path directory, boolean isRemote) {
+    this.connection = connection;
+    this.role = role;
+    this.directory = directory;
+    this.isRemote = isRemote;
+    knowledge = new RemoteKnowledge(isRemote && role == Role.LOAD);
+  }
+
+  void runUntilFinished(int index) throws Exception {
+    connection.sendMessage(new Message.Hello(role, index, System.nanoTime()));
+    Thread.ofPlatform().daemon().name("bench-control").start(this::receiveMessages);
+    if (isRemote) {
+      Thread.ofPlatform().daemon().name("bench-heartbeat").start(this::sendHeartbeats);
+    }
+    Message.Configure configuration = (Message.Configure) takeRequest();
+    RoleContext context = new RoleContext(configuration, directory, knowledge, connection);
+    try (RoleHandler handler = createHandler(context)) {
+      Message.Request request = configuration.settings();
+      while (!(request instanceof Message.Finish)) {
+        connection.sendMessage(new Message.Done(handler.handleRequest(request)));
+        request = takeRequest();
+      }
+    }
+    if (isRemote) {
+      uploadFiles();
+    }
+    connection.sendMessage(new Message.Done(0));
+    // Closing with unread hints would reset the connection, and could discard the upload's end.
+    requests.take();
+  }
+
+  private RoleHandler createHandler(RoleContext context) throws IOException {
+    return switch (role) {
+      case WORKER -> new WorkerHandler(context);
+      case SUBSCRIBER -> new SubscriberHandler(context);
+      case LOAD -> new LoadHandler(context);
+    };
+  }
+
+  private Message.Request takeRequest() throws IOException, InterruptedException {
+    Message message = requests.take();
+    if (message instanceof Message.Refusal refusal) {
+      throw new IOException(refusal.cause());
+    }
+    return (Message.Request) message;
+  }
+
+  private void receiveMessages() {
+    try {
+      while (true) {
+        switch (connection.receiveMessage()) {
+          case Message.ClockOffset offset -> knowledge.setClockOffsetNanos(offset.offsetNanos());
+          case Message.KnownRevision known -> knowledge.addRevision(known.revision());
+          case Message.KnownNotices known -> knowledge.addNotices(known.facts(), known.versions());
+          case Message other -> requests.add(other);
+        }
+      }
+    } catch (IOException e) {
+      requests.add(new Message.Refusal("The connection to the coordinator has ended: " + e));
+    }
+  }
+
+  private void sendHeartbeats() {
+    try {
+      while (true) {
+        connection.sendMessage(new Message.Heartbeat(System.nanoTime()));
+        Thread.sleep(HEARTBEAT_INTERVAL);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The receiver thread reports the end of the connection.
+    }
+  }
+
+  private void uploadFiles() throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths = Files.list(directory)) {
+      files = paths.toList();
+    }
+    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+      Path file = files.get(fileIndex);
+      try (InputStream input = Files.newInputStream(file)) {
+        byte[] content;
+        while ((content = input.readNBytes(UPLOAD_CHUNK_BYTES)).length > 0) {
+          connection.sendMessage(
+              new Message.FileChunk(fileIndex, MoreFiles.getFileExtension(file), content));
+        }
+      }
+    }
+  }
+}

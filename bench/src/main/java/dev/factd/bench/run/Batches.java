@@ -1,0 +1,68 @@
+package dev.factd.bench.run;
+
+import dev.factd.bench.Clients;
+import dev.factd.bench.graph.Family;
+import dev.factd.client.FactdClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Processes a family's ids in batches, with several blocking requests in flight. */
+final class Batches implements AutoCloseable {
+  private static final int CLIENT_COUNT = 4;
+  private static final int THREAD_COUNT = 8;
+  private static final int MAX_BATCH_KEYS = 4096;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** Called on several threads at once. */
+  @FunctionalInterface
+  interface BatchTask {
+    void processBatch(FactdClient client, List<Integer> ids) throws Exception;
+  }
+
+  private final List<FactdClient> clients;
+  private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+
+  Batches(List<String> endpoints) {
+    clients =
+        IntStream.range(0, CLIENT_COUNT)
+            .mapToObj(_ -> FactdClient.connect(Clients.createOptions(endpoints)))
+            .toList();
+  }
+
+  /** {@code payloadBytes} estimates what each key adds to a request or response, beside itself. */
+  void processFamily(Family family, int payloadBytes, BatchTask task)
+      throws InterruptedException, ExecutionException {
+    int keyBytes = family.getKey(family.getEndId() - 1).length();
+    int batchSize = Math.clamp(MAX_BATCH_BYTES / (keyBytes + payloadBytes), 1, MAX_BATCH_KEYS);
+    AtomicLong nextId = new AtomicLong(family.firstId());
+    List<Callable<Boolean>> loops = new ArrayList<>();
+    for (int thread = 0; thread < THREAD_COUNT; thread++) {
+      FactdClient client = clients.get(thread % CLIENT_COUNT);
+      loops.add(
+          () -> {
+            long firstId;
+            while ((firstId = nextId.getAndAdd(batchSize)) < family.getEndId()) {
+              int endId = (int) Math.min(firstId + batchSize, family.getEndId());
+              task.processBatch(client, IntStream.range((int) firstId, endId).boxed().toList());
+            }
+            return true;
+          });
+    }
+    for (Future<Boolean> loop : executor.invokeAll(loops)) {
+      loop.get();
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    clients.forEach(FactdClient::close);
+  }
+}

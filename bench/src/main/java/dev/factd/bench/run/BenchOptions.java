@@ -1,0 +1,85 @@
+package dev.factd.bench.run;
+
+import com.google.common.net.HostAndPort;
+import dev.factd.bench.participant.ParticipantCommand;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to run a workload. A picocli mixin; code may also set the fields before the run. */
+public final class BenchOptions {
+  @Option(
+      names = "--peak",
+      description = "Ignore the traffic and events, and measure closed-loop throughput.")
+  public boolean isPeak;
+
+  @Option(
+      names = "--endpoints",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Use this empty cluster instead of starting one. Node faults are skipped.")
+  public List<String> endpoints = List.of();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      converter = ParticipantCommand.AddressConverter.class,
+      description =
+          "Start no workers, subscribers or load generators; accept them from 'factd bench join'"
+              + " on this unauthenticated address. Their faults are skipped.")
+  public @Nullable HostAndPort listenAddress;
+
+  @Option(
+      names = "--load-generators",
+      paramLabel = "N",
+      description =
+          "Lookup processes. Default: one per 100,000 lookups/s; with --peak, one per 8 cores.")
+  public int loadGeneratorCount;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Lookups before the measurement, checked but not timed. Default: 3.")
+  public double warmupSeconds = 3;
+
+  @Option(
+      names = "--peak-phase",
+      paramLabel = "SECONDS",
+      description = "The duration of each --peak phase. Default: 8.")
+  public double peakPhaseSeconds = 8;
+
+  @Option(names = "--no-input-hints", description = "Define facts without input hints.")
+  public boolean omitsInputHints;
+
+  @Option(
+      names = "--server-option",
+      paramLabel = "FLAG",
+      description = "A flag for every node, as in --server-option=--shards=6. Repeatable.")
+  public List<String> serverArguments = List.of();
+
+  @Option(
+      names = "--client-jvm-option",
+      paramLabel = "FLAG",
+      description =
+          "A JVM flag for workers, subscribers and load generators. Repeatable. Nodes read"
+              + " FACTD_JAVA_OPTIONS.")
+  public List<String> participantJvmOptions = List.of();
+
+  @Option(
+      names = "--peer-delay-ms",
+      paramLabel = "N",
+      description = "Delay every message between nodes, in each direction.")
+  public int peerDelayMillis;
+
+  @Option(
+      names = "--work-directory",
+      paramLabel = "DIR",
+      description = "Where to create the run's directory. Default: the temporary directory.")
+  public Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--keep-data",
+      description = "Keep the nodes' data, the logs and the history. A failed run keeps them too.")
+  public boolean keepsData;
+}

@@ -1,0 +1,165 @@
+package dev.factd.bench.run;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.factd.bench.control.Role;
+import dev.factd.bench.report.Figures;
+import dev.factd.bench.report.Report;
+import dev.factd.bench.report.TrafficAnalysis;
+import dev.factd.bench.timing.Sleeps;
+import dev.factd.bench.workload.Workload;
+import dev.factd.bench.workload.WorkloadException;
+import dev.factd.checker.CheckResult;
+import dev.factd.checker.Checker;
+import dev.factd.launcher.LocalNode;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs a workload from the start of the cluster to the report, on the calling thread. */
+public final class BenchRunner {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  /** The checker keeps one bit for each subscriber. */
+  private static final int MAX_SUBSCRIBER_COUNT = 64;
+
+  private final Run run;
+  private final ObjectNode figures = JsonNodeFactory.instance.objectNode();
+
+  private BenchRunner(Run run) {
+    this.run = run;
+  }
+
+  /**
+   * Runs and checks a workload.
+   *
+   * @param extraActions run beside the workload's events
+   * @throws WorkloadException if the workload cannot run
+   */
+  public static Report runWorkload(
+      Workload workload, BenchOptions options, List<RunAction> extraActions, PrintWriter progress)
+      throws Exception {
+    if (workload.subscriberCount() > MAX_SUBSCRIBER_COUNT) {
+      throw new WorkloadException(
+          "subscribers: at most " + MAX_SUBSCRIBER_COUNT + " can be checked");
+    }
+    if (!options.isPeak) {
+      Scenario.validateEvents(workload);
+    }
+    Sleeps.minimizeTimerSlack();
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(options.workDirectory), "factd-bench-");
+    boolean keepsData = true;
+    try {
+      Report report =
+          new BenchRunner(new Run(workload, options, directory, progress)).runPhases(extraActions);
+      keepsData = options.keepsData || !report.isSuccessful();
+      return report;
+    } finally {
+      if (keepsData) {
+        progress.println("The logs, data and history remain in " + directory);
+        progress.flush();
+      } else {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  private Report runPhases(List<RunAction> extraActions) throws Exception {
+    boolean isConverged;
+    try (run) {
+      startProcesses();
+      loadGraph();
+      if (run.getOptions().isPeak) {
+        figures.set("peak", new PeakPhases(run).runPhases());
+      } else {
+        double startCpuSeconds = run.sumServerCpuSeconds();
+        new Scenario(run).runMeasurement(extraActions);
+        figures
+            .withObjectProperty("servers")
+            .put("measurement_cpu_s", Figures.round(run.sumServerCpuSeconds() - startCpuSeconds));
+      }
+      isConverged = waitUntilConverged();
+      isConverged &= FinalStateReader.recordFinalState(run);
+      putResourceUsage();
+      run.getParticipants().finishAll();
+    } finally {
+      // A failed thread interrupts this one, so its exception replaces the InterruptedException.
+      run.checkThreads();
+    }
+    run.printProgress("checking the history");
+    CheckResult check = Checker.checkHistory(run.getHistoryDirectory(), run.getGraph());
+    run.printProgress("checked %,d operations", check.checkedOperationCount());
+    if (!run.getOptions().isPeak) {
+      new TrafficAnalysis(run).putFigures(figures);
+    }
+    return Report.create(run.getWorkload(), check, isConverged, figures);
+  }
+
+  private void startProcesses() throws Exception {
+    if (run.hasLocalCluster()) {
+      for (LocalNode node : run.getCluster().getNodes()) {
+        run.printProgress(
+            "node %d: pid %d, %s, %s",
+            node.getId(), node.getProcess().getPid(), node.getEndpoint(), node.getLogFile());
+        node.setDelayMillis(run.getOptions().peerDelayMillis);
+      }
+      run.getCluster().waitUntilReady(START_TIMEOUT);
+      var _ = run.startThread("bench-nodes", _ -> run.getFaults().watchNodes());
+    }
+    ClusterProgress progress = run.getMonitor().waitUntil("start", ClusterProgress::hasAllLeaders);
+    run.setTopology(progress.getTopology());
+    GraphLoader loader = new GraphLoader(run);
+    loader.requireEmptyCluster(progress);
+    loader.createSubscriptions();
+    run.getParticipants().startAll();
+  }
+
+  private void loadGraph() throws InterruptedException, NoProgressException {
+    int factCount = run.getGraph().getFactCount();
+    run.printProgress("loading %,d facts", factCount);
+    long startNanos = System.nanoTime();
+    new GraphLoader(run).loadGraph();
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    run.printProgress("loaded in %.1f s", seconds);
+    figures
+        .putObject("load")
+        .put("fact_count", factCount)
+        .put("duration_s", Figures.round(seconds))
+        .put("commits_per_s", Figures.divide(factCount, seconds));
+    run.getMonitor().waitUntilConverged("load");
+  }
+
+  private boolean waitUntilConverged() throws InterruptedException {
+    try {
+      run.getMonitor().waitUntilConverged("convergence");
+      return true;
+    } catch (NoProgressException e) {
+      run.printProgress("%s", e.getMessage());
+      return false;
+    }
+  }
+
+  private void putResourceUsage() {
+    if (run.hasLocalCluster()) {
+      List<LocalNode> nodes = run.getCluster().getNodes();
+      figures
+          .withObjectProperty("servers")
+          .put("cpu_s", Figures.round(run.sumServerCpuSeconds()))
+          .put("peak_rss_bytes", nodes.stream().mapToLong(LocalNode::getPeakRssBytes).sum())
+          .put("disk_bytes", nodes.stream().mapToLong(LocalNode::getDiskBytes).sum());
+    } else {
+      figures.putNull("servers");
+    }
+    if (run.getParticipants().isLocal()) {
+      ObjectNode clients = figures.putObject("clients");
+      for (Role role : Role.values()) {
+        clients.put(role + "_cpu_s", Figures.round(run.getParticipants().sumCpuSeconds(role)));
+      }
+    }
+  }
+}

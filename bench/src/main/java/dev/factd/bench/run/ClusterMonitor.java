@@ -1,0 +1,105 @@
+package dev.factd.bench.run;
+
+import dev.factd.bench.Clients;
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Polls the nodes' statuses for progress and convergence. Thread-safe. */
+final class ClusterMonitor implements AutoCloseable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration TIMELINE_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration PRINT_INTERVAL = Duration.ofSeconds(2);
+
+  /** A wait ends unsuccessfully if no count changes for this long. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+
+  private final Run run;
+  private final FactdClient client;
+  private volatile long lastPrintNanos = System.nanoTime();
+
+  ClusterMonitor(Run run) {
+    this.run = run;
+    client =
+        FactdClient.connect(Clients.createOptions(run.getEndpoints()).withTimeout(STATUS_TIMEOUT));
+  }
+
+  ClusterProgress fetchProgress() {
+    try {
+      return ClusterProgress.fromStatuses(
+          client.getNodeStatuses().stream()
+              .flatMap(report -> Stream.ofNullable(report.status()))
+              .toList());
+    } catch (FactdException _) {
+      return ClusterProgress.fromStatuses(List.of());
+    }
+  }
+
+  /** Returns the first progress that satisfies {@code condition}, or throws if progress stops. */
+  ClusterProgress waitUntil(String phase, Predicate<ClusterProgress> condition)
+      throws InterruptedException, NoProgressException {
+    String lastCounts = "";
+    long lastChangeNanos = System.nanoTime();
+    while (true) {
+      ClusterProgress progress = fetchProgress();
+      if (condition.test(progress)) {
+        return progress;
+      }
+      String counts = progress.formatCounts();
+      if (progress.hasAllLeaders() && !counts.equals(lastCounts)) {
+        lastCounts = counts;
+        lastChangeNanos = System.nanoTime();
+      } else if (System.nanoTime() - lastChangeNanos > PROGRESS_TIMEOUT.toNanos()) {
+        throw new NoProgressException(
+            "%s: no progress for %d s: %s".formatted(phase, PROGRESS_TIMEOUT.toSeconds(), counts));
+      }
+      printPeriodically(phase, progress);
+      Thread.sleep(WAIT_POLL_INTERVAL);
+    }
+  }
+
+  /** Waits until every fact is VALID and every subscriber has acknowledged every notice. */
+  ClusterProgress waitUntilConverged(String phase)
+      throws InterruptedException, NoProgressException {
+    int factCount = run.getGraph().getFactCount();
+    long revision = run.getWriter().getLastRevision();
+    return waitUntil(
+        phase,
+        progress -> progress.isAllValid(factCount, revision) && progress.sumSubscriberLag() == 0);
+  }
+
+  /** Uses the open connections, so that a fault on the leader starts on schedule. */
+  int waitForRootLeader() throws InterruptedException, NoProgressException {
+    return waitUntil("election", progress -> progress.findRootLeader().isPresent())
+        .findRootLeader()
+        .orElseThrow();
+  }
+
+  /** Records stale counts for the timeline, until the thread is interrupted. */
+  void recordTimeline() throws InterruptedException {
+    while (true) {
+      ClusterProgress progress = fetchProgress();
+      run.getMeasurements()
+          .staleCounts
+          .add(new Measurements.StaleCount(System.nanoTime(), progress.sumStaleFacts()));
+      printPeriodically("measurement", progress);
+      Thread.sleep(TIMELINE_POLL_INTERVAL);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void printPeriodically(String phase, ClusterProgress progress) {
+    if (System.nanoTime() - lastPrintNanos >= PRINT_INTERVAL.toNanos()) {
+      lastPrintNanos = System.nanoTime();
+      run.printProgress("%s: %s", phase, progress.formatCounts());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.factd.bench.run;
+
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.protocol.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+
+/** The statuses of the nodes that answered, and the newest leader's status of each shard. */
+record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
+  static ClusterProgress fromStatuses(List<NodeStatus> nodes) {
+    Comparator<ShardStatus> byTerm = Comparator.comparing(shard -> shard.getReplica().getTerm());
+    var leadersByShard =
+        nodes.stream()
+            .flatMap(node -> node.getShardsList().stream())
+            .filter(ShardStatus::hasLeader)
+            .collect(
+                Collectors.toMap(
+                    ShardStatus::getShard, shard -> shard, BinaryOperator.maxBy(byTerm)));
+    return new ClusterProgress(nodes, List.copyOf(leadersByShard.values()));
+  }
+
+  Topology getTopology() {
+    return nodes.isEmpty() ? Topology.getDefaultInstance() : nodes.getFirst().getTopology();
+  }
+
+  /** Returns the id of the node that leads the root group in the highest term. */
+  Optional<Integer> findRootLeader() {
+    return nodes.stream()
+        .filter(node -> node.getRoot().getIsLeader())
+        .max(Comparator.comparingLong(node -> node.getRoot().getTerm()))
+        .map(node -> node.getTopology().getNodeId());
+  }
+
+  boolean hasAllLeaders() {
+    return !leaders.isEmpty() && leaders.size() == getTopology().getShardsCount();
+  }
+
+  long sumFacts() {
+    return leaders.stream().mapToLong(ShardStatus::getFactCount).sum();
+  }
+
+  long sumStaleFacts() {
+    return leaders.stream().mapToLong(shard -> shard.getLeader().getStaleCount()).sum();
+  }
+
+  long sumCommits() {
+    return leaders.stream().mapToLong(ShardStatus::getLastVersion).sum();
+  }
+
+  long sumSubscriberLag() {
+    return leaders.stream()
+        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
+        .mapToLong(SubscriptionStatus::getLagCount)
+        .sum();
+  }
+
+  /** Returns whether {@code factCount} facts are VALID at {@code revision} or later. */
+  boolean isAllValid(int factCount, long revision) {
+    return hasAllLeaders()
+        && sumFacts() == factCount
+        && leaders.stream().allMatch(shard -> isRepaired(shard.getLeader(), revision));
+  }
+
+  String formatCounts() {
+    return "%,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders"
+        .formatted(
+            sumFacts(),
+            sumStaleFacts(),
+            sumCommits(),
+            sumSubscriberLag(),
+            leaders.size(),
+            getTopology().getShardsCount());
+  }
+
+  private static boolean isRepaired(LeaderStatus leader, long revision) {
+    return leader.getStaleCount() == 0
+        && !leader.getIsScanning()
+        && leader.getScannedRevision() >= revision;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.factd.bench.run;
+
+import com.google.common.base.Throwables;
+import dev.factd.bench.Clients;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.WriteOutcome;
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import dev.factd.client.PermanentException;
+import dev.factd.client.RetryableException;
+import dev.factd.protocol.FunctionVersion;
+import dev.factd.protocol.Put;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends all writes of a run through one SDK client, and records them in the history. Thread-safe.
+ * Its futures complete on the SDK's I/O thread, also when the write failed.
+ */
+public final class EvidenceWriter implements AutoCloseable {
+  private static final int CLIENT_ID = 0;
+
+  private final Run run;
+  private final Graph graph;
+  private final FactdClient client;
+  private final AtomicLong lastGeneration = new AtomicLong();
+  private final AtomicLong lastRevision = new AtomicLong();
+  private final AtomicLong pendingCount = new AtomicLong();
+  private volatile @Nullable Throwable lastFailure;
+  private long lastSequence;
+
+  EvidenceWriter(Run run) {
+    this.run = run;
+    graph = run.getGraph();
+    client = FactdClient.connect(Clients.createOptions(run.getEndpoints()));
+  }
+
+  /** Gives the records new values in one write, and adds it to the run's measurements. */
+  public CompletableFuture<Measurements.Write> changeRecords(
+      List<Integer> records, long scheduledNanos) {
+    long generation = lastGeneration.incrementAndGet();
+    return putRecords(WriteRequest.newBuilder(), records, generation, scheduledNanos)
+        .whenComplete((write, _) -> run.getMeasurements().writes.add(write));
+  }
+
+  /** Gives the records new values in one write that churn coalescing does not hold. */
+  CompletableFuture<Measurements.Write> changeRecordsNow(List<Integer> records) {
+    long generation = lastGeneration.incrementAndGet();
+    return putRecords(
+        WriteRequest.newBuilder().setMaxHoldMs(0), records, generation, System.nanoTime());
+  }
+
+  CompletableFuture<Measurements.Write> loadRecords(List<Integer> records) {
+    return putRecords(WriteRequest.newBuilder(), records, 0, System.nanoTime());
+  }
+
+  CompletableFuture<Measurements.Write> setFunctionVersion(Family family, int version) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    request
+        .addChangesBuilder()
+        .setSetFunctionVersion(
+            FunctionVersion.newBuilder().setFunction(family.name()).setVersion(version));
+    List<Integer> records = List.of(graph.getFunctionVersionId(family));
+    return sendWrite(request.build(), records, version, _ -> version, System.nanoTime());
+  }
+
+  /** Throws, with the cause of the last failure, unless the write was applied. */
+  void requireApplied(Measurements.Write write) {
+    if (!write.isApplied()) {
+      throw new IllegalStateException(
+          "The write of %s failed: %s"
+              .formatted(graph.getEvidenceKey(write.records().getFirst()), lastFailure));
+    }
+  }
+
+  /** Returns the highest acknowledged revision. */
+  long getLastRevision() {
+    return lastRevision.get();
+  }
+
+  /** Returns when every write has ended, which the SDK's timeout bounds. */
+  void waitUntilIdle() throws InterruptedException {
+    while (pendingCount.get() > 0) {
+      Thread.sleep(1);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private CompletableFuture<Measurements.Write> putRecords(
+      WriteRequest.Builder request, List<Integer> records, long generation, long scheduledNanos) {
+    IntToLongFunction digests = evidence -> graph.computeEvidenceDigest(evidence, generation);
+    for (int evidence : records) {
+      Family family = graph.getEvidenceFamily(evidence);
+      request
+          .addChangesBuilder()
+          .setPut(
+              Put.newBuilder()
+                  .setKey(family.getKey(evidence))
+                  .setValue(family.encodeValue(digests.applyAsLong(evidence))));
+    }
+    return sendWrite(request.build(), records, generation, digests, scheduledNanos);
+  }
+
+  private CompletableFuture<Measurements.Write> sendWrite(
+      WriteRequest request,
+      List<Integer> records,
+      long generation,
+      IntToLongFunction digests,
+      long scheduledNanos) {
+    pendingCount.incrementAndGet();
+    long sendNanos = System.nanoTime();
+    long sequence;
+    CompletableFuture<WriteResponse> call;
+    // The history's sequence must be the order of the SDK calls.
+    synchronized (this) {
+      sequence = ++lastSequence;
+      call = client.async().write(request);
+    }
+    return call.handle(
+        (response, failure) -> {
+          long endNanos = System.nanoTime();
+          WriteOutcome outcome = classifyOutcome(response, failure);
+          long revision = outcome == WriteOutcome.APPLIED ? response.getRevision() : 0;
+          for (int evidence : records) {
+            run.getHistory()
+                .append(
+                    new Event.Write(
+                        evidence,
+                        digests.applyAsLong(evidence),
+                        CLIENT_ID,
+                        sequence,
+                        Event.ANY_NODE,
+                        sendNanos,
+                        endNanos,
+                        outcome,
+                        revision));
+          }
+          if (lastRevision.getAndAccumulate(revision, Math::max) < revision) {
+            run.getParticipants().announceRevision(revision);
+          }
+          pendingCount.decrementAndGet();
+          return new Measurements.Write(
+              records, generation, scheduledNanos, sendNanos, endNanos, revision);
+        });
+  }
+
+  private WriteOutcome classifyOutcome(WriteResponse response, @Nullable Throwable failure) {
+    if (failure == null) {
+      return response.getOutcome() == dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED
+          ? WriteOutcome.APPLIED
+          : WriteOutcome.UNKNOWN;
+    }
+    lastFailure = failure;
+    boolean isRefused =
+        Throwables.getCausalChain(failure).stream()
+            .filter(cause -> cause instanceof FactdException)
+            .limit(1)
+            .anyMatch(e -> e instanceof RetryableException || e instanceof PermanentException);
+    return isRefused ? WriteOutcome.REFUSED : WriteOutcome.UNKNOWN;
+  }
+}

@@ -1,0 +1,197 @@
+package dev.factd.bench.run;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.workload.Event.NodeFault;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.FaultKind;
+import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Injects faults into local processes. Each method blocks for the fault's duration, ends the fault,
+ * and records it in the history and the measurements. Thread-safe; faults may overlap.
+ */
+public final class Faults {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Run run;
+  private final Partitions partitions;
+  private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
+  private final Map<Integer, Object> workerPauseLocks = new ConcurrentHashMap<>();
+
+  Faults(Run run) {
+    this.run = run;
+    partitions = new Partitions(run);
+  }
+
+  /** ROLLBACK_NODE needs an earlier {@link LocalNode#saveDataDirectory}. */
+  public void injectNodeFault(NodeFault.Kind kind, int nodeId, Duration duration)
+      throws IOException, InterruptedException {
+    LocalNode node = run.getCluster().getNode(nodeId);
+    String type = kind.name().toLowerCase(Locale.ROOT);
+    run.printProgress("%s %d for %s s", type, nodeId, duration.toMillis() / 1e3);
+    long startNanos = System.nanoTime();
+    long endNanos =
+        kind == NodeFault.Kind.PAUSE_NODE
+            ? pauseNode(node, duration)
+            : restartNode(node, kind, duration);
+    recordRejoin(type, List.of(nodeId), new Interval(startNanos, endNanos));
+  }
+
+  /** With {@code isOneWay}, only the messages that {@code nodeIds} send are dropped. */
+  public void partitionNodes(List<Integer> nodeIds, boolean isOneWay, Duration duration)
+      throws IOException, InterruptedException {
+    run.printProgress("partition %s for %s s", nodeIds, duration.toMillis() / 1e3);
+    var partition = new Partitions.Partition(nodeIds, isOneWay);
+    long startNanos = System.nanoTime();
+    partitions.addPartition(partition);
+    Thread.sleep(duration);
+    partitions.removePartition(partition);
+    recordRejoin("partition", nodeIds, new Interval(startNanos, System.nanoTime()));
+  }
+
+  public void pauseWorker(int index, Duration duration) throws IOException, InterruptedException {
+    run.printProgress("pause worker %d for %s s", index, duration.toMillis() / 1e3);
+    long signalNanos = System.nanoTime();
+    // An overlapping pause waits, because its SIGCONT would falsify this window.
+    synchronized (workerPauseLocks.computeIfAbsent(index, _ -> new Object())) {
+      JavaProcess process = run.getParticipants().getProcess(Role.WORKER, index);
+      process.pause();
+      long startNanos = System.nanoTime();
+      Thread.sleep(duration);
+      if (process.isAlive()) {
+        recordFault(FaultKind.WORKER_PAUSE, index, startNanos);
+      }
+      process.resume();
+    }
+    run.getMeasurements()
+        .workerPauses
+        .add(new Measurements.Outage(index, new Interval(signalNanos, System.nanoTime())));
+  }
+
+  public void killWorker(int index, Duration duration) throws IOException, InterruptedException {
+    run.printProgress("kill worker %d for %s s", index, duration.toMillis() / 1e3);
+    restartParticipant(Role.WORKER, index, duration);
+  }
+
+  /** Kills the subscriber after it has received a batch and before it acknowledges that batch. */
+  public void stopSubscriber(int index, Duration duration)
+      throws IOException, InterruptedException {
+    run.printProgress("stop subscriber %d for %s s", index, duration.toMillis() / 1e3);
+    long startNanos = System.nanoTime();
+    run.getParticipants().requestOne(Role.SUBSCRIBER, index, new Message.WithholdAcknowledgement());
+    restartParticipant(Role.SUBSCRIBER, index, duration);
+    run.getMeasurements()
+        .subscriberOutages
+        .add(new Measurements.Outage(index, new Interval(startNanos, System.nanoTime())));
+  }
+
+  /** A node's exit fails the run, unless it is between this call and {@link #forbidExit}. */
+  public synchronized void allowExit(int nodeId) {
+    nodesExpectedToExit.add(nodeId);
+  }
+
+  public synchronized void forbidExit(int nodeId) {
+    nodesExpectedToExit.remove(nodeId);
+  }
+
+  /** Adds a fault that has ended to the report, after waiting until its nodes are ready. */
+  public void recordRejoin(String type, List<Integer> nodeIds, Interval interval)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + REJOIN_TIMEOUT.toNanos();
+    boolean hasRejoined;
+    while (!(hasRejoined = nodeIds.stream().allMatch(this::isReady))
+        && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    run.getMeasurements()
+        .nodeFaults
+        .add(new Measurements.NodeFault(type, nodeIds, interval, hasRejoined, System.nanoTime()));
+  }
+
+  /** Throws when a node exits unexpectedly. Runs until the thread is interrupted. */
+  void watchNodes() throws IOException, InterruptedException {
+    while (true) {
+      for (LocalNode node : run.getCluster().getNodes()) {
+        checkAlive(node);
+      }
+      Thread.sleep(POLL_INTERVAL.multipliedBy(10));
+    }
+  }
+
+  private synchronized void checkAlive(LocalNode node) throws IOException {
+    if (!nodesExpectedToExit.contains(node.getId()) && !node.isAlive()) {
+      throw new IOException(
+          "Node %d exited with status %d. The end of %s:\n%s"
+              .formatted(
+                  node.getId(),
+                  node.getProcess().getExitCode(),
+                  node.getLogFile(),
+                  node.getProcess().readLogTail()));
+    }
+  }
+
+  private boolean isReady(int nodeId) {
+    return run.getCluster()
+        .getNode(nodeId)
+        .fetchStatus()
+        .filter(NodeStatus::getIsReady)
+        .isPresent();
+  }
+
+  /** Returns the time at which the node was resumed. */
+  private long pauseNode(LocalNode node, Duration duration)
+      throws IOException, InterruptedException {
+    node.pause();
+    long startNanos = System.nanoTime();
+    Thread.sleep(duration);
+    recordFault(FaultKind.NODE_PAUSE, node.getId(), startNanos);
+    node.resume();
+    return System.nanoTime();
+  }
+
+  /** Returns the time at which the node was restarted. */
+  private long restartNode(LocalNode node, NodeFault.Kind kind, Duration duration)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    allowExit(node.getId());
+    node.kill();
+    long startNanos = System.nanoTime();
+    if (kind == NodeFault.Kind.WIPE_NODE) {
+      node.wipe();
+    } else if (kind == NodeFault.Kind.ROLLBACK_NODE) {
+      node.restoreDataDirectory();
+    }
+    Thread.sleep(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    recordFault(
+        kind == NodeFault.Kind.KILL_NODE ? FaultKind.NODE_DOWN : FaultKind.DISK_LOSS,
+        node.getId(),
+        startNanos);
+    node.restart();
+    forbidExit(node.getId());
+    return System.nanoTime();
+  }
+
+  private void restartParticipant(Role role, int index, Duration duration)
+      throws IOException, InterruptedException {
+    run.getParticipants().killProcess(role, index);
+    Thread.sleep(duration);
+    run.getParticipants().restartProcess(role, index);
+  }
+
+  private void recordFault(FaultKind kind, int target, long startNanos) {
+    run.getHistory().append(new Event.Fault(kind, target, startNanos, System.nanoTime()));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.factd.bench.run;
+
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.workload.Event;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** What the coordinator observes during the measurement. Any thread may add to it. */
+public final class Measurements {
+  /** One write request. {@code revision} is 0 unless it was applied. */
+  public record Write(
+      List<Integer> records,
+      long generation,
+      long scheduledNanos,
+      long sendNanos,
+      long endNanos,
+      long revision) {
+    public boolean isApplied() {
+      return revision > 0;
+    }
+  }
+
+  /** A fault lasted for {@code interval}; its nodes were ready, or timed out, at rejoinNanos. */
+  public record NodeFault(
+      String type,
+      List<Integer> nodeIds,
+      Interval interval,
+      boolean hasRejoined,
+      long rejoinNanos) {}
+
+  /** A participant was paused or not running. */
+  public record Outage(int index, Interval interval) {}
+
+  /** The number of facts that were not VALID, summed over the shards that answered. */
+  public record StaleCount(long nanos, long count) {}
+
+  /** Every write, including those of storms and churns. */
+  public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+
+  /** The writes of each storm and churn, by index in the workload's events. */
+  public final Map<Integer, List<Write>> writesByEvent = new ConcurrentHashMap<>();
+
+  public final Queue<NodeFault> nodeFaults = new ConcurrentLinkedQueue<>();
+  public final Queue<Outage> workerPauses = new ConcurrentLinkedQueue<>();
+  public final Queue<Outage> subscriberOutages = new ConcurrentLinkedQueue<>();
+  public final Queue<StaleCount> staleCounts = new ConcurrentLinkedQueue<>();
+
+  /** Faults on processes that this run does not control. */
+  public final Queue<Event> skippedEvents = new ConcurrentLinkedQueue<>();
+}

@@ -1,0 +1,373 @@
+package dev.factd.bench.run;
+
+import com.google.common.net.HostAndPort;
+import dev.factd.bench.control.Connection;
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import dev.factd.bench.participant.ParticipantCommand;
+import dev.factd.bench.workload.Event;
+import dev.factd.bench.workload.Workload;
+import dev.factd.launcher.JavaProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers, subscribers and load generators of a run. Local ones are child processes, and remote
+ * ones are started by the operator; all connect to the same control socket. Thread-safe.
+ */
+public final class Participants implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
+  private static final int CORES_PER_PEAK_GENERATOR = 8;
+
+  /** One participant, across restarts. */
+  private static final class Member {
+    final Role role;
+    final int index;
+    volatile @Nullable JavaProcess process;
+    volatile @Nullable ParticipantLink link;
+    volatile CompletableFuture<Long> configured = new CompletableFuture<>();
+
+    Member(Role role, int index) {
+      this.role = role;
+      this.index = index;
+    }
+
+    String getName() {
+      return role + "-" + index;
+    }
+  }
+
+  private final Run run;
+  private final ServerSocket listener = new ServerSocket();
+  private final List<Member> members = new ArrayList<>();
+  private Message.Settings settings;
+
+  Participants(Run run) throws IOException {
+    this.run = run;
+    HostAndPort address = run.getOptions().listenAddress;
+    settings = new Message.Settings(false, Map.of(), address != null);
+    listener.bind(
+        address == null
+            ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
+            : new InetSocketAddress(address.getHost(), address.getPort()),
+        1024);
+    addMembers(Role.WORKER, run.getWorkload().workers().processCount());
+    addMembers(Role.SUBSCRIBER, run.getWorkload().subscriberCount());
+    addMembers(Role.LOAD, chooseLoadGeneratorCount());
+  }
+
+  /** Returns whether this run starts the participants, and so can pause and kill them. */
+  public boolean isLocal() {
+    return run.getOptions().listenAddress == null;
+  }
+
+  public int getCount(Role role) {
+    return (int) findMembers(role).count();
+  }
+
+  /** Returns the newest process of a local participant. */
+  public JavaProcess getProcess(Role role, int index) {
+    return Objects.requireNonNull(getMember(role, index).process);
+  }
+
+  /** Sends SIGKILL to a local participant. Does nothing if it was already killed. */
+  public synchronized void killProcess(Role role, int index) throws IOException {
+    Member member = getMember(role, index);
+    ParticipantLink link = member.link;
+    if (link != null) {
+      link.expectDisconnection();
+    }
+    member.configured.complete(0L);
+    getProcess(role, index).kill();
+    if (link != null) {
+      link.close();
+    }
+    member.link = null;
+  }
+
+  /** Starts a killed participant again, unless it is running, and waits until it has started. */
+  public void restartProcess(Role role, int index) throws IOException, InterruptedException {
+    Member member = getMember(role, index);
+    synchronized (this) {
+      if (!getProcess(role, index).isAlive()) {
+        member.configured = new CompletableFuture<>();
+        startProcess(member);
+      }
+    }
+    waitUntilConfigured(member);
+  }
+
+  /** Starts or waits for all participants. */
+  void startAll() throws IOException, InterruptedException {
+    run.startThread("bench-accept", _ -> acceptConnections());
+    if (isLocal()) {
+      for (Member member : members) {
+        startProcess(member);
+      }
+    } else {
+      run.printProgress(
+          "waiting on %s for: %d x worker, %d x subscriber, %d x load"
+              + " (factd bench join ROLE --coordinator HOST:%d)",
+          run.getOptions().listenAddress,
+          getCount(Role.WORKER),
+          getCount(Role.SUBSCRIBER),
+          getCount(Role.LOAD),
+          listener.getLocalPort());
+    }
+    for (Member member : members) {
+      waitUntilConfigured(member);
+    }
+  }
+
+  /** Returns when every running participant has applied the change. */
+  void setMeasuring(boolean isMeasuring) throws IOException, InterruptedException {
+    sumAnswers(
+        updateSettings(
+            old ->
+                new Message.Settings(
+                    isMeasuring, old.functionVersions(), old.isForwardingNotices())));
+  }
+
+  /** Replaces the workers. Does not wait, because some may be paused. */
+  void setFunctionVersion(String function, int version) throws IOException {
+    updateSettings(
+        old -> {
+          Map<String, Integer> versions = new HashMap<>(old.functionVersions());
+          versions.put(function, version);
+          return new Message.Settings(old.isMeasuring(), versions, old.isForwardingNotices());
+        });
+  }
+
+  /** Sends a request to every participant of a role, and returns the sum of their counts. */
+  long requestAll(Role role, Message.Request request) throws IOException, InterruptedException {
+    return sumAnswers(sendRequests(findMembers(role), request));
+  }
+
+  void requestOne(Role role, int index, Message.Request request)
+      throws IOException, InterruptedException {
+    sumAnswers(sendRequests(Stream.of(getMember(role, index)), request));
+  }
+
+  /** Tells remote participants of an acknowledged write. Never blocks. */
+  void announceRevision(long revision) {
+    if (!isLocal()) {
+      offerHints(Role.LOAD, new Message.KnownRevision(revision));
+      offerHints(Role.WORKER, new Message.KnownRevision(revision));
+    }
+  }
+
+  /** Returns the CPU time of the newest local processes of a role. */
+  double sumCpuSeconds(Role role) {
+    return findMembers(role)
+        .flatMap(member -> Stream.ofNullable(member.process))
+        .mapToDouble(JavaProcess::getCpuSeconds)
+        .sum();
+  }
+
+  /** Stops every participant, and returns when all their files are in the history directory. */
+  void finishAll() throws IOException, InterruptedException {
+    sumAnswers(sendRequests(members.stream(), new Message.Finish()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Member member : members) {
+      ParticipantLink link = member.link;
+      if (link != null) {
+        link.close();
+      }
+      JavaProcess process = member.process;
+      if (process != null) {
+        process.kill();
+      }
+    }
+  }
+
+  private void addMembers(Role role, int count) {
+    for (int index = 0; index < count; index++) {
+      members.add(new Member(role, index));
+    }
+  }
+
+  private int chooseLoadGeneratorCount() {
+    if (run.getOptions().loadGeneratorCount > 0) {
+      return run.getOptions().loadGeneratorCount;
+    }
+    if (run.getOptions().isPeak) {
+      return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_PEAK_GENERATOR);
+    }
+    double rate =
+        run.getWorkload().lookups().stream().mapToDouble(Workload.Lookups::ratePerSecond).sum();
+    return Math.max(1, (int) Math.ceil(rate / LOOKUPS_PER_SECOND_PER_GENERATOR));
+  }
+
+  private Stream<Member> findMembers(Role role) {
+    return members.stream().filter(member -> member.role == role);
+  }
+
+  private Member getMember(Role role, int index) {
+    return findMembers(role).skip(index).findFirst().orElseThrow();
+  }
+
+  private synchronized List<CompletableFuture<Long>> updateSettings(
+      UnaryOperator<Message.Settings> update) throws IOException {
+    settings = update.apply(settings);
+    return sendRequests(members.stream().filter(member -> member.role != Role.LOAD), settings);
+  }
+
+  private static List<CompletableFuture<Long>> sendRequests(
+      Stream<Member> receivers, Message.Request request) throws IOException {
+    List<CompletableFuture<Long>> answers = new ArrayList<>();
+    for (ParticipantLink link : receivers.flatMap(each -> Stream.ofNullable(each.link)).toList()) {
+      answers.add(link.sendRequest(request));
+    }
+    return answers;
+  }
+
+  private static long sumAnswers(List<CompletableFuture<Long>> answers)
+      throws InterruptedException {
+    long sum = 0;
+    for (CompletableFuture<Long> answer : answers) {
+      try {
+        sum += answer.get();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(e.getCause());
+      }
+    }
+    return sum;
+  }
+
+  private void offerHints(Role role, Message hint) {
+    findMembers(role)
+        .flatMap(member -> Stream.ofNullable(member.link))
+        .forEach(link -> link.offerHint(hint));
+  }
+
+  private void startProcess(Member member) throws IOException {
+    Path logFile = run.getDirectory().resolve(member.getName() + ".log");
+    String address =
+        HostAndPort.fromParts(listener.getInetAddress().getHostAddress(), listener.getLocalPort())
+            .toString();
+    member.process =
+        JavaProcess.builder(ParticipantCommand.class.getName(), logFile)
+            .addJvmOptions(run.getOptions().participantJvmOptions)
+            .addArguments(member.role.toString(), "--coordinator", address)
+            .addArguments("--index", Integer.toString(member.index))
+            .addArguments("--history-directory", run.getHistoryDirectory().toString())
+            .start();
+  }
+
+  private void waitUntilConfigured(Member member) throws IOException, InterruptedException {
+    while (true) {
+      synchronized (this) {
+        JavaProcess process = member.process;
+        if (member.configured.isDone()) {
+          return;
+        }
+        if (process != null && !process.isAlive()) {
+          throw new IOException(member.getName() + " has exited:\n" + process.readLogTail());
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void acceptConnections() throws IOException {
+    while (true) {
+      Socket socket;
+      try {
+        socket = listener.accept();
+      } catch (IOException e) {
+        if (listener.isClosed()) {
+          return;
+        }
+        throw e;
+      }
+      run.startThread("bench-control", _ -> serveConnection(socket));
+    }
+  }
+
+  private void serveConnection(Socket socket) throws IOException {
+    try (Connection connection = new Connection(socket)) {
+      Member member;
+      try {
+        member = admitParticipant(connection, connection.receiveMessage());
+      } catch (IOException e) {
+        run.printProgress("refused %s: %s", socket.getRemoteSocketAddress(), e);
+        return;
+      }
+      ParticipantLink link = member.link;
+      try {
+        if (link != null) {
+          link.receiveMessages(notices -> offerHints(Role.LOAD, notices));
+        }
+      } catch (IOException e) {
+        JavaProcess process = member.process;
+        throw new IOException(
+            "%s has disconnected (%s)\n%s"
+                .formatted(member.getName(), e, process == null ? "" : process.readLogTail()),
+            e);
+      }
+    }
+  }
+
+  private synchronized Member admitParticipant(Connection connection, Message first)
+      throws IOException {
+    if (!(first instanceof Message.Hello hello)) {
+      throw new IOException("the first message is not Hello");
+    }
+    Member member =
+        findMembers(hello.role())
+            .filter(each -> each.link == null && !each.configured.isDone())
+            .filter(each -> !isLocal() || each.index == hello.index())
+            .findFirst()
+            .orElse(null);
+    if (member == null) {
+      String cause = "The run needs no further " + hello.role() + " process";
+      connection.sendMessage(new Message.Refusal(cause));
+      throw new IOException(cause);
+    }
+    var link = new ParticipantLink(member.getName(), connection, run.getHistoryDirectory());
+    if (!isLocal()) {
+      link.updateClockOffset(hello.sendNanos());
+    }
+    CompletableFuture<Long> configured = member.configured;
+    var _ = link.sendRequest(createConfiguration(member)).thenAccept(configured::complete);
+    member.link = link;
+    return member;
+  }
+
+  private Message.Configure createConfiguration(Member member) {
+    List<Message.Burst> bursts = new ArrayList<>();
+    for (Event event : run.getWorkload().events()) {
+      if (event instanceof Event.LookupBurst burst) {
+        bursts.add(new Message.Burst(burst.atSeconds(), burst.durationSeconds(), burst.lookups()));
+      }
+    }
+    return new Message.Configure(
+        member.index,
+        getCount(member.role),
+        isLocal() ? Run.COORDINATOR_CLOCK_ID : members.indexOf(member) + 1,
+        run.getEndpoints(),
+        run.getWorkload().withEvents(List.of()),
+        bursts,
+        settings);
+  }
+}

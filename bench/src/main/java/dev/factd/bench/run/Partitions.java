@@ -1,0 +1,72 @@
+package dev.factd.bench.run;
+
+import dev.factd.checker.history.Event;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The active partitions, and their minority windows in the history. Thread-safe. */
+final class Partitions {
+  /** Covers the nodes' polling of their fault files, and the messages that are in flight. */
+  private static final Duration ACTIVATION_DELAY = Duration.ofMillis(500);
+
+  record Partition(List<Integer> nodeIds, boolean isOneWay) {}
+
+  private final Run run;
+  private final List<Partition> activePartitions = new ArrayList<>();
+  private long lastChangeNanos;
+
+  Partitions(Run run) {
+    this.run = run;
+  }
+
+  synchronized void addPartition(Partition partition) throws IOException {
+    recordMinorityWindows();
+    activePartitions.add(partition);
+    applyPartition(partition);
+  }
+
+  synchronized void removePartition(Partition partition) throws IOException {
+    recordMinorityWindows();
+    activePartitions.remove(partition);
+    run.getCluster().healPartitions();
+    for (Partition remaining : activePartitions) {
+      applyPartition(remaining);
+    }
+  }
+
+  private void applyPartition(Partition partition) throws IOException {
+    LocalCluster cluster = run.getCluster();
+    if (partition.isOneWay()) {
+      cluster.partitionOneWay(partition.nodeIds());
+    } else {
+      cluster.partition(partition.nodeIds());
+    }
+    lastChangeNanos = System.nanoTime();
+  }
+
+  /** Records the time since the last change, for each node without a majority of root voters. */
+  private void recordMinorityWindows() {
+    long startNanos = lastChangeNanos + ACTIVATION_DELAY.toNanos();
+    long endNanos = System.nanoTime();
+    if (endNanos <= startNanos) {
+      return;
+    }
+    for (LocalNode node : run.getCluster().getNodes()) {
+      if (activePartitions.stream().anyMatch(partition -> isMinority(node.getId(), partition))) {
+        run.getHistory()
+            .append(new Event.Fault(Event.FaultKind.MINORITY, node.getId(), startNanos, endNanos));
+      }
+    }
+  }
+
+  private boolean isMinority(int nodeId, Partition partition) {
+    List<Integer> voters = run.getTopology().getRootVotersList();
+    boolean isTarget = partition.nodeIds().contains(nodeId);
+    return voters.stream().filter(voter -> partition.nodeIds().contains(voter) == isTarget).count()
+        <= voters.size() / 2;
+  }
+}

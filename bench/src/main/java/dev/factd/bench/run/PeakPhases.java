@@ -1,0 +1,137 @@
+package dev.factd.bench.run;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
+import dev.factd.bench.graph.Hashes;
+import dev.factd.bench.report.Figures;
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.timing.Sleeps;
+import dev.factd.bench.workload.Workload;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The closed-loop phases of {@code --peak}. Runs on the run's thread. */
+final class PeakPhases {
+  private static final int OUTSTANDING_WRITE_COUNT = 4096;
+  private static final int MAX_WRITE_KEYS = 4096;
+  private static final int MAX_WRITE_BYTES = 2 << 20;
+
+  private final Run run;
+  private final Graph graph;
+  private final long phaseNanos;
+  private final ObjectNode results = JsonNodeFactory.instance.objectNode();
+
+  PeakPhases(Run run) {
+    this.run = run;
+    graph = run.getGraph();
+    phaseNanos = Sleeps.toNanos(run.getOptions().peakPhaseSeconds);
+  }
+
+  /** Returns the report's {@code peak} object. */
+  ObjectNode runPhases() throws Exception {
+    measureLookups();
+    // Only families that functions read, because changing another would cause no commit.
+    Set<String> inputNames =
+        run.getWorkload().facts().stream()
+            .flatMap(family -> family.inputs().stream())
+            .map(Workload.Input::from)
+            .collect(Collectors.toSet());
+    List<Family> families =
+        graph.getEvidenceFamilies().stream()
+            .filter(family -> inputNames.contains(family.name()))
+            .sorted(Comparator.comparingInt(Family::count))
+            .toList();
+    if (!families.isEmpty()) {
+      measureCommits(families.getFirst());
+      measureWrites(families.getLast());
+    }
+    return results;
+  }
+
+  private Interval createWindow() {
+    long startNanos = System.nanoTime() + Sleeps.toNanos(run.getOptions().warmupSeconds);
+    return new Interval(startNanos, startNanos + phaseNanos);
+  }
+
+  private void measureLookups() throws Exception {
+    String family = run.getWorkload().facts().getLast().name();
+    run.printProgress("peak lookups of %s", family);
+    Interval window = createWindow();
+    var request = new Message.RunClosedLoop(family, window.startNanos(), window.endNanos());
+    AtomicLong count = new AtomicLong();
+    Future<?> lookups =
+        run.startThread(
+            "bench-lookups", _ -> count.set(run.getParticipants().requestAll(Role.LOAD, request)));
+    Sleeps.sleepUntil(window.startNanos());
+    double startCpuSeconds = run.sumServerCpuSeconds();
+    Sleeps.sleepUntil(window.endNanos());
+    double cpuSeconds = run.sumServerCpuSeconds() - startCpuSeconds;
+    lookups.get();
+    putRates("lookups", count.get(), window.getSeconds(), cpuSeconds);
+  }
+
+  /** Each round changes every record of the family, and ends when subscribers have caught up. */
+  private void measureCommits(Family family) throws Exception {
+    List<Integer> records = IntStream.range(family.firstId(), family.getEndId()).boxed().toList();
+    int batchSize = Math.clamp(MAX_WRITE_BYTES / (family.valueBytes() + 1), 1, MAX_WRITE_KEYS);
+    EvidenceWriter writer = run.getWriter();
+    run.printProgress("peak commits: changing all of %s", family.name());
+    long startCount = run.getMonitor().waitUntilConverged("peak commits").sumCommits();
+    double startCpuSeconds = run.sumServerCpuSeconds();
+    long startNanos = System.nanoTime();
+    long count;
+    do {
+      for (List<Integer> batch : Lists.partition(records, batchSize)) {
+        writer.requireApplied(writer.changeRecordsNow(batch).get());
+      }
+      count = run.getMonitor().waitUntilConverged("peak commits").sumCommits() - startCount;
+    } while (System.nanoTime() - startNanos < phaseNanos);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    putRates("commits", count, seconds, run.sumServerCpuSeconds() - startCpuSeconds);
+  }
+
+  private void measureWrites(Family family) throws InterruptedException {
+    run.printProgress("peak writes to %s", family.name());
+    Interval window = createWindow();
+    long seed = graph.deriveSeed("peak writes");
+    Semaphore permits =
+        new Semaphore(
+            Math.clamp(
+                16L * MAX_WRITE_BYTES / (family.valueBytes() + 1), 1, OUTSTANDING_WRITE_COUNT));
+    AtomicLong count = new AtomicLong();
+    for (long number = 0; System.nanoTime() < window.endNanos(); number++) {
+      permits.acquire();
+      int evidence =
+          family.firstId() + Hashes.toIndex(Hashes.combine(seed, number), family.count());
+      var _ =
+          run.getWriter()
+              .changeRecordsNow(List.of(evidence))
+              .thenAccept(
+                  write -> {
+                    if (write.isApplied() && window.contains(write.endNanos())) {
+                      count.incrementAndGet();
+                    }
+                    permits.release();
+                  });
+    }
+    run.getWriter().waitUntilIdle();
+    results.put("evidence_writes_per_s", Figures.divide(count.get(), window.getSeconds()));
+  }
+
+  private void putRates(String name, long count, double seconds, double cpuSeconds) {
+    results.put(name + "_per_s", Figures.divide(count, seconds));
+    results.put(name + "_per_server_cpu_s", Figures.divide(count, cpuSeconds));
+    run.printProgress("peak %s: %,.0f/s", name, count / seconds);
+  }
+}

@@ -1,0 +1,292 @@
+package dev.factd.bench.run;
+
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
+import dev.factd.bench.graph.IndexSampler;
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.timing.OpenLoop;
+import dev.factd.bench.timing.Sleeps;
+import dev.factd.bench.workload.Event;
+import dev.factd.bench.workload.Workload;
+import dev.factd.bench.workload.WorkloadException;
+import dev.factd.launcher.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+
+/** Runs a workload's traffic and events. Each event has its own thread. */
+final class Scenario {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Time for the load generators to receive the schedule and connect. */
+  private static final Duration START_DELAY = Duration.ofMillis(500);
+
+  private final Run run;
+  private final Workload workload;
+  private final Graph graph;
+  private final Map<String, Integer> functionVersions = new HashMap<>();
+
+  Scenario(Run run) {
+    this.run = run;
+    workload = run.getWorkload();
+    graph = run.getGraph();
+  }
+
+  /** Throws {@link WorkloadException} for an event that cannot run on the workload's cluster. */
+  static void validateEvents(Workload workload) {
+    for (int index = 0; index < workload.events().size(); index++) {
+      Event event = workload.events().get(index);
+      if (event instanceof Event.AddNode || event instanceof Event.RemoveNode) {
+        throw new WorkloadException(
+            "events[" + index + "].type: add_node and remove_node are not supported");
+      }
+      for (Event.Target target : listTargets(event)) {
+        if (target.index() >= workload.cluster().nodeCount()) {
+          throw new WorkloadException(
+              "events[%d]: target %d is not below cluster.nodes (%d)"
+                  .formatted(index, target.index(), workload.cluster().nodeCount()));
+        }
+      }
+    }
+  }
+
+  /** Returns after the traffic, the events and {@code extraActions} have ended. */
+  void runMeasurement(List<RunAction> extraActions) throws Exception {
+    saveDataDirectories();
+    run.getParticipants().setMeasuring(true);
+    long warmupNanos = System.nanoTime() + START_DELAY.toNanos();
+    long startNanos = warmupNanos + Sleeps.toNanos(run.getOptions().warmupSeconds);
+    run.setWindow(
+        new Interval(startNanos, startNanos + Sleeps.toNanos(workload.durationSeconds())));
+    List<Future<?>> threads = new ArrayList<>();
+    var openLoop = new Message.RunOpenLoop(warmupNanos, startNanos);
+    threads.add(
+        run.startThread(
+            "bench-lookups", _ -> run.getParticipants().requestAll(Role.LOAD, openLoop)));
+    threads.add(run.startThread("bench-writes", _ -> sendBackgroundWrites()));
+    for (int index = 0; index < workload.events().size(); index++) {
+      int eventIndex = index;
+      threads.add(startAt(workload.events().get(index).atSeconds(), _ -> runEvent(eventIndex)));
+    }
+    extraActions.forEach(action -> threads.add(startAt(0, action)));
+    Sleeps.sleepUntil(startNanos);
+    run.printProgress("measurement starts");
+    Future<?> timeline = run.startThread("bench-timeline", _ -> run.getMonitor().recordTimeline());
+    Sleeps.sleepUntil(run.getWindow().endNanos());
+    timeline.cancel(true);
+    waitForAll(threads);
+    run.getWriter().waitUntilIdle();
+  }
+
+  private static void waitForAll(List<Future<?>> threads) throws Exception {
+    for (Future<?> thread : threads) {
+      thread.get();
+    }
+  }
+
+  private static List<Event.Target> listTargets(Event event) {
+    return switch (event) {
+      case Event.NodeFault fault -> List.of(fault.target());
+      case Event.Partition partition -> partition.targets();
+      default -> List.of();
+    };
+  }
+
+  private void saveDataDirectories() throws IOException, InterruptedException, TimeoutException {
+    boolean hasRollback =
+        workload.events().stream()
+            .anyMatch(
+                event ->
+                    event instanceof Event.NodeFault fault
+                        && fault.kind() == Event.NodeFault.Kind.ROLLBACK_NODE);
+    if (hasRollback && run.hasLocalCluster()) {
+      for (LocalNode node : run.getCluster().getNodes()) {
+        node.saveDataDirectory();
+        run.getCluster().waitUntilReady(READY_TIMEOUT);
+      }
+    }
+  }
+
+  private long getEventNanos(double atSeconds) {
+    return run.getWindow().startNanos() + Sleeps.toNanos(atSeconds);
+  }
+
+  private Future<?> startAt(double atSeconds, RunAction action) {
+    return run.startThread(
+        "bench-event",
+        _ -> {
+          Sleeps.sleepUntil(getEventNanos(atSeconds));
+          action.runAction(run);
+        });
+  }
+
+  private void sendBackgroundWrites() throws InterruptedException {
+    List<OpenLoop.Schedule> schedules = new ArrayList<>();
+    for (Workload.Writes writes : workload.writes()) {
+      Family family = graph.getFamily(writes.to());
+      IndexSampler sampler =
+          IndexSampler.create(
+              writes.selector(),
+              family.count(),
+              graph.deriveSeed("ranks " + family.name()),
+              graph.deriveSeed("writes " + schedules.size()));
+      schedules.add(
+          new OpenLoop.Schedule(
+              run.getWindow().startNanos(),
+              run.getWindow().endNanos(),
+              writes.ratePerSecond(),
+              (number, scheduledNanos) -> {
+                int evidence = family.firstId() + sampler.sampleIndex(number);
+                var _ = run.getWriter().changeRecords(List.of(evidence), scheduledNanos);
+              }));
+    }
+    OpenLoop.runSchedules(schedules, 0, 1);
+  }
+
+  private void runEvent(int eventIndex) throws Exception {
+    Event event = workload.events().get(eventIndex);
+    if (!canControlTarget(event)) {
+      run.printProgress("skipped events[%d]: its target is not a local process", eventIndex);
+      run.getMeasurements().skippedEvents.add(event);
+      return;
+    }
+    var random = new SplittableRandom(graph.deriveSeed("event " + eventIndex));
+    Faults faults = run.getFaults();
+    switch (event) {
+      case Event.Storm storm -> runStorm(eventIndex, storm);
+      case Event.Churn churn -> runChurn(eventIndex, churn);
+      case Event.LookupBurst _ -> {} // The load generators have it in their schedule.
+      case Event.WorkerFault fault -> injectWorkerFault(fault, random);
+      case Event.NodeFault fault ->
+          faults.injectNodeFault(
+              fault.kind(),
+              resolveTargets(List.of(fault.target()), random).getFirst(),
+              toDuration(fault.durationSeconds()));
+      case Event.Partition partition ->
+          faults.partitionNodes(
+              resolveTargets(partition.targets(), random),
+              partition.isOneWay(),
+              toDuration(partition.durationSeconds()));
+      case Event.UpgradeFunction upgrade -> upgradeFunction(graph.getFamily(upgrade.facts()));
+      case Event.StopSubscriber stop ->
+          faults.stopSubscriber(stop.index(), toDuration(stop.durationSeconds()));
+      case Event.AddNode _, Event.RemoveNode _ ->
+          throw new IllegalStateException("validateEvents refuses " + event);
+    }
+  }
+
+  private boolean canControlTarget(Event event) {
+    return switch (event) {
+      case Event.NodeFault _, Event.Partition _ -> run.hasLocalCluster();
+      case Event.WorkerFault _, Event.StopSubscriber _ -> run.getParticipants().isLocal();
+      default -> true;
+    };
+  }
+
+  private static Duration toDuration(double seconds) {
+    return Duration.ofNanos(Sleeps.toNanos(seconds));
+  }
+
+  private List<Integer> listRecords(String familyName, List<Integer> indexes) {
+    int firstId = graph.getFamily(familyName).firstId();
+    return indexes.stream().map(index -> firstId + index).toList();
+  }
+
+  private void runStorm(int eventIndex, Event.Storm storm) throws Exception {
+    var write =
+        run.getWriter()
+            .changeRecords(
+                listRecords(storm.evidence(), storm.indexes()), getEventNanos(storm.atSeconds()));
+    run.printProgress("storm on %s %s", storm.evidence(), storm.indexes());
+    run.getMeasurements().writesByEvent.put(eventIndex, List.of(write.get()));
+  }
+
+  private void runChurn(int eventIndex, Event.Churn churn) throws InterruptedException {
+    List<Integer> records = listRecords(churn.evidence(), churn.indexes());
+    List<CompletableFuture<Measurements.Write>> writes = new ArrayList<>();
+    run.printProgress("churn on %s %s", churn.evidence(), churn.indexes());
+    double endSeconds =
+        Math.min(workload.durationSeconds(), churn.atSeconds() + churn.durationSeconds());
+    var schedule =
+        new OpenLoop.Schedule(
+            getEventNanos(churn.atSeconds()),
+            getEventNanos(endSeconds),
+            churn.ratePerSecond(),
+            (_, scheduledNanos) -> {
+              for (int evidence : records) {
+                writes.add(run.getWriter().changeRecords(List.of(evidence), scheduledNanos));
+              }
+            });
+    OpenLoop.runSchedules(List.of(schedule), 0, 1);
+    run.getMeasurements()
+        .writesByEvent
+        .put(eventIndex, writes.stream().map(CompletableFuture::join).toList());
+  }
+
+  private void injectWorkerFault(Event.WorkerFault fault, SplittableRandom random)
+      throws Exception {
+    int processCount = workload.workers().processCount();
+    int targetCount =
+        fault.fraction() == 0 ? 0 : (int) Math.max(1, Math.round(fault.fraction() * processCount));
+    Duration duration = toDuration(fault.durationSeconds());
+    List<Future<?>> threads = new ArrayList<>();
+    for (int index : shuffleIndexes(processCount, random).subList(0, targetCount)) {
+      RunAction action =
+          fault.isKill()
+              ? _ -> run.getFaults().killWorker(index, duration)
+              : _ -> run.getFaults().pauseWorker(index, duration);
+      threads.add(run.startThread("bench-event", action));
+    }
+    waitForAll(threads);
+  }
+
+  private static List<Integer> shuffleIndexes(int count, SplittableRandom random) {
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(indexes, random);
+    return indexes;
+  }
+
+  /** Random targets differ from each other and from the other targets. */
+  private List<Integer> resolveTargets(List<Event.Target> targets, SplittableRandom random)
+      throws InterruptedException, NoProgressException {
+    List<Integer> nodeIds = new ArrayList<>();
+    int randomCount = 0;
+    for (Event.Target target : targets) {
+      switch (target.kind()) {
+        case INDEX -> nodeIds.add(target.index());
+        case LEADER -> nodeIds.add(run.getMonitor().waitForRootLeader());
+        case RANDOM -> randomCount++;
+      }
+    }
+    List<Integer> candidates = shuffleIndexes(run.getCluster().getNodes().size(), random);
+    candidates.removeAll(nodeIds);
+    nodeIds.addAll(candidates.subList(0, Math.min(randomCount, candidates.size())));
+    return nodeIds.stream().distinct().toList();
+  }
+
+  /** Retries a failed write, because upgraded workers get no lease until it is applied. */
+  private synchronized void upgradeFunction(Family family) throws Exception {
+    int version = functionVersions.getOrDefault(family.name(), 1) + 1;
+    functionVersions.put(family.name(), version);
+    run.printProgress("upgrade function %s to version %d", family.name(), version);
+    EvidenceWriter writer = run.getWriter();
+    Measurements.Write write = writer.setFunctionVersion(family, version).get();
+    while (!write.isApplied() && System.nanoTime() < run.getWindow().endNanos()) {
+      Thread.sleep(START_DELAY);
+      write = writer.setFunctionVersion(family, version).get();
+    }
+    writer.requireApplied(write);
+    run.getParticipants().setFunctionVersion(family.name(), version);
+  }
+}

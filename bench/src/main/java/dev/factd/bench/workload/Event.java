@@ -1,0 +1,65 @@
+package dev.factd.bench.workload;
+
+import java.util.List;
+
+/** An entry of a workload's {@code events}. */
+public sealed interface Event {
+  /** The start, in seconds from the start of measurement. */
+  double atSeconds();
+
+  /** Changes the records once, in one write. */
+  record Storm(double atSeconds, String evidence, List<Integer> indexes) implements Event {}
+
+  /** Changes each of the records at a fixed rate. */
+  record Churn(
+      double atSeconds,
+      String evidence,
+      List<Integer> indexes,
+      double ratePerSecond,
+      double durationSeconds)
+      implements Event {}
+
+  /** Adds lookups for a limited time. */
+  record LookupBurst(double atSeconds, Workload.Lookups lookups, double durationSeconds)
+      implements Event {}
+
+  /** Pauses or kills a fraction of the worker processes. */
+  record WorkerFault(double atSeconds, boolean isKill, double fraction, double durationSeconds)
+      implements Event {}
+
+  /** Pauses or kills a node. */
+  record NodeFault(double atSeconds, NodeFault.Kind kind, Target target, double durationSeconds)
+      implements Event {
+    public enum Kind {
+      PAUSE_NODE,
+      KILL_NODE,
+      WIPE_NODE,
+      ROLLBACK_NODE
+    }
+  }
+
+  /** Disconnects the targets from the other nodes; if {@code isOneWay}, only what they send. */
+  record Partition(double atSeconds, List<Target> targets, boolean isOneWay, double durationSeconds)
+      implements Event {}
+
+  /** Raises the function version of a fact family and replaces the workers. */
+  record UpgradeFunction(double atSeconds, String facts) implements Event {}
+
+  /** Adds a node to the cluster. */
+  record AddNode(double atSeconds) implements Event {}
+
+  /** Removes a node from the cluster. */
+  record RemoveNode(double atSeconds, Target target) implements Event {}
+
+  /** Kills a subscriber before it acknowledges, then restarts it. */
+  record StopSubscriber(double atSeconds, int index, double durationSeconds) implements Event {}
+
+  /** Selects a node. {@code index} applies to INDEX only. */
+  record Target(Target.Kind kind, int index) {
+    public enum Kind {
+      INDEX,
+      LEADER,
+      RANDOM
+    }
+  }
+}
