@@ -84,8 +84,10 @@ final class DurabilityValidator implements Validator {
                 .formatted(revision, earlierRevision),
             write);
       }
-      Write next = nextWriteByClient.put(write.client(), write);
-      if (next != null && builder.getRevision(next) < revision) {
+      Write next = nextWriteByClient.get(write.client());
+      if (next == null || revision <= builder.getRevision(next)) {
+        nextWriteByClient.put(write.client(), write);
+      } else if (builder.isObserved(write)) {
         history.report(
             P1_DURABILITY,
             "the write was applied at revision %d, over the client's later write at revision %d"

@@ -9,8 +9,10 @@ import dev.factd.checker.history.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,6 +27,7 @@ final class TimelineBuilder {
   // For each revision, the writes that may have set the value; the first is assumed.
   private final TreeMap<Long, List<Write>> candidatesByRevision = new TreeMap<>();
   private final Map<Write, Long> inferredRevisions = new HashMap<>();
+  private final Set<Write> observedWrites = new HashSet<>();
   private long finalVersion = EvidenceTimeline.NO_REVISION;
 
   TimelineBuilder(List<Event> events, LowerBounds acknowledgedRevisions) {
@@ -55,14 +58,14 @@ final class TimelineBuilder {
   void addObservation(long version, long digest) {
     for (Write candidate : candidatesByRevision.getOrDefault(version, List.of())) {
       if (candidate.digest() == digest) {
-        candidatesByRevision.put(version, List.of(candidate));
+        selectObserved(version, candidate);
         return;
       }
     }
     for (Write write : writes) {
       if (version > 0 && write.digest() == digest && getRevision(write) == 0) {
         inferredRevisions.put(write, version);
-        candidatesByRevision.put(version, List.of(write));
+        selectObserved(version, write);
         return;
       }
     }
@@ -80,7 +83,13 @@ final class TimelineBuilder {
         : inferredRevisions.getOrDefault(write, 0L);
   }
 
+  /** Returns whether anybody read the value of {@code write} at its revision. */
+  boolean isObserved(Write write) {
+    return observedWrites.contains(write);
+  }
+
   EvidenceTimeline build() {
+    removeOvertakenWrites();
     Map<Long, List<Alternative>> alternatives = findAlternatives();
     Map<Long, Long> firstSendTimes = new HashMap<>();
     for (Write write : writes) {
@@ -105,6 +114,26 @@ final class TimelineBuilder {
       untilRevision = revision;
     }
     return new EvidenceTimeline(versions);
+  }
+
+  private void selectObserved(long revision, Write write) {
+    candidatesByRevision.put(revision, new ArrayList<>(List.of(write)));
+    observedWrites.add(write);
+  }
+
+  /** A write that arrives after a later one of its client is acknowledged, and changes nothing. */
+  private void removeOvertakenWrites() {
+    Map<Integer, Long> laterRevisionByClient = new HashMap<>();
+    for (Write write : writes) {
+      long revision = getRevision(write);
+      List<Write> candidates = candidatesByRevision.get(revision);
+      if (candidates != null
+          && laterRevisionByClient.merge(write.client(), revision, Math::min) < revision
+          && !isObserved(write)) {
+        candidates.remove(write);
+        candidatesByRevision.remove(revision, List.of());
+      }
+    }
   }
 
   /** Returns the alternatives to the version at each revision. */

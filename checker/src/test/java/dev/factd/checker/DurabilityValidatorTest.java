@@ -70,4 +70,25 @@ class DurabilityValidatorTest extends HistoryFixture {
     addLookup(QUOTE, 50, Status.NOT_FOUND, 0, 0);
     assertBrokenRules(Rule.P1_DURABILITY);
   }
+
+  @Test
+  void acceptsOvertakenWriteThatChangesNothing() throws IOException {
+    addOvertakenWrite();
+    addNotice(COST, 2, 2, 140);
+    addLookup(COST, 150, Status.VALID, 2, 30);
+    events.add(new Event.FinalEvidence(RATE, 2, 3));
+    assertLegal();
+  }
+
+  @Test
+  void detectsOvertakenWriteThatWasApplied() throws IOException {
+    addOvertakenWrite();
+    events.add(new Event.FinalEvidence(RATE, 3, 2));
+    assertBrokenRules(Rule.P1_DURABILITY);
+  }
+
+  private void addOvertakenWrite() {
+    addWrite(RATE, 2, 0, Event.ANY_NODE, 100, 130, Event.WriteOutcome.APPLIED, 3);
+    addWrite(RATE, 3, 110, 2);
+  }
 }
