@@ -32,7 +32,11 @@ class ReleaseTest {
         ./factd get copy --raw | cmp - value
         """;
     try (Shell shell = new Shell(directory)) {
-      String output = shell.runScript(directory, script.formatted(Shell.CHECKOUT, shell.getMavenRepository())).assertStatus(0).output();
+      String output =
+          shell
+              .runScript(directory, script.formatted(Shell.CHECKOUT, shell.getMavenRepository()))
+              .assertStatus(0)
+              .output();
       assertThat(output).containsPattern("cost/caf\u00e9  VALID  version \\d+  2.20\n");
     }
   }
