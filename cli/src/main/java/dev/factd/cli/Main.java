@@ -33,13 +33,6 @@ import picocli.CommandLine.ScopeType;
 
 /** The {@code factd} command. */
 @Command(
-    name = "factd",
-    description = "Stores derived facts, and repairs them when they go stale.",
-    mixinStandardHelpOptions = true,
-    versionProvider = Main.VersionProvider.class,
-    usageHelpWidth = 100,
-    abbreviateSynopsis = true,
-    scope = ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
@@ -63,7 +56,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
-public final class Main {
+public final class Main extends RootCommand {
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -83,7 +76,7 @@ public final class Main {
     }
     ErrorReporter reporter = new ErrorReporter();
     CommandLine command =
-        new CommandLine(new Main())
+        createCommandLine(arguments)
             .setOut(output)
             .setErr(error)
             .setExpandAtFiles(false)
@@ -93,10 +86,15 @@ public final class Main {
     return arguments.length == 0 ? command.execute("--help") : command.execute(arguments);
   }
 
-  static final class VersionProvider implements IVersionProvider {
-    @Override
-    public String[] getVersion() {
-      return new String[] {"factd " + Main.class.getPackage().getImplementationVersion()};
+  /** Adds only the named subcommand if possible, because picocli's reflection on all is slow. */
+  private static CommandLine createCommandLine(String[] arguments) {
+    if (arguments.length > 0 && !arguments[0].equals("help")) {
+      for (Class<?> subcommand : Main.class.getAnnotation(Command.class).subcommands()) {
+        if (subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+          return new CommandLine(new RootCommand()).addSubcommand(subcommand);
+        }
+      }
     }
+    return new CommandLine(new Main());
   }
 }

@@ -83,7 +83,7 @@ public final class ErrorReporter
       case ERROR_CODE_OUTCOME_UNKNOWN ->
           new CommandException(
               ExitStatus.OUTCOME_UNKNOWN,
-              message + "\nThe change may or may not have been applied.");
+              message);
       default -> new CommandException(ExitStatus.FAILURE, message);
     };
   }

@@ -70,11 +70,21 @@ public final class ClusterSummary {
         .orElseGet(() -> getNodeMaximum(NodeStatus::getEvidenceCount));
   }
 
+  /** Uses the largest count among the replicas of a shard that has no leader. */
+  long getFactCount() {
+    Map<Integer, Long> factCounts = new TreeMap<>();
+    statuses.stream()
+        .flatMap(status -> status.getShardsList().stream())
+        .forEach(shard -> factCounts.merge(shard.getShard(), shard.getFactCount(), Math::max));
+    leadersByShard.forEach((shard, leader) -> factCounts.put(shard, leader.getFactCount()));
+    return factCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   long getHeldWriteCount() {
     return findRootLeader().map(NodeStatus::getHeldWriteCount).orElse(0L);
   }
 
-  long sumOverShards(ToLongFunction<ShardStatus> counter) {
+  private long sumOverShards(ToLongFunction<ShardStatus> counter) {
     return getLeadingReplicas().stream().mapToLong(counter).sum();
   }
 

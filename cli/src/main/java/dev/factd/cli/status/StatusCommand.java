@@ -103,7 +103,7 @@ public final class StatusCommand extends ClientCommand {
             .formatted(
                 summary.getRevision(),
                 formatCount(summary.getEvidenceCount()),
-                formatCount(summary.sumOverShards(ShardStatus::getFactCount)),
+                formatCount(summary.getFactCount()),
                 summary.getShardCount(),
                 formatStaleCount(summary)));
     sections.add(StatusTables.formatNodes(summary.getReports()));
@@ -133,7 +133,7 @@ public final class StatusCommand extends ClientCommand {
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("revision", summary.getRevision());
     object.put("evidence_count", summary.getEvidenceCount());
-    object.put("fact_count", summary.sumOverShards(ShardStatus::getFactCount));
+    object.put("fact_count", summary.getFactCount());
     object.put("stale_count", summary.sumOverLeaders(LeaderStatus::getStaleCount));
     object.put("is_stale_count_exact", summary.isStaleCountExact());
     object.put("lease_count", summary.sumOverLeaders(LeaderStatus::getLeaseCount));

@@ -52,6 +52,9 @@ public final class ImportCommand extends OutputCommand {
                     CommandException.invalidInput(
                         file
                             + " is not named *.csv or *.jsonl. Give --format csv or --format jsonl."));
+    if (Files.isDirectory(file)) {
+      throw CommandException.invalidInput(file + " is a directory");
+    }
     boolean isStandardInput = file.toString().equals("-");
     if (!isStandardInput && Files.isRegularFile(file)) {
       importFile(new InputFile(file, file.toString(), format, options));

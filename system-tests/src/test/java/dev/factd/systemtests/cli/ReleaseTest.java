@@ -12,7 +12,8 @@ class ReleaseTest {
     String script =
         """
         mkdir 'with space'
-        tar -xzf "$('%s/packaging/build-release' "$PWD")" -C 'with space' --strip-components 1
+        archive=$('%s/packaging/build-release' "$PWD")
+        tar -xzf "$archive" -C 'with space' --strip-components 1
         ln -s "$PWD/with space/bin/factd" factd
         cp -R 'with space/sdk/.' '%s'
         cp -R 'with space/examples/java-worker' .
