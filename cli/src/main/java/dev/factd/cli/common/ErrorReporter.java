@@ -80,10 +80,7 @@ public final class ErrorReporter
               message
                   + "\nCheck that a majority of the nodes run, and check --endpoints or FACTD_ENDPOINTS.");
       case ERROR_CODE_OVERLOADED -> new CommandException(ExitStatus.UNAVAILABLE, message);
-      case ERROR_CODE_OUTCOME_UNKNOWN ->
-          new CommandException(
-              ExitStatus.OUTCOME_UNKNOWN,
-              message);
+      case ERROR_CODE_OUTCOME_UNKNOWN -> new CommandException(ExitStatus.OUTCOME_UNKNOWN, message);
       default -> new CommandException(ExitStatus.FAILURE, message);
     };
   }

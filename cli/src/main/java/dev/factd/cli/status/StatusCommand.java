@@ -12,7 +12,6 @@ import dev.factd.client.NodeReport;
 import dev.factd.client.RetryableException;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
-import dev.factd.protocol.ShardStatus;
 import dev.factd.server.http.ProtoJson;
 import java.time.Duration;
 import java.time.LocalTime;

@@ -18,7 +18,8 @@ public final class StatusTables {
 
   static String formatNodes(List<NodeReport> reports) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "STATE", "ROOT", "SHARDS", "LEADS", "FACT MEMORY", "OUTBOX"));
+    rows.add(
+        List.of("NODE", "ADDRESS", "STATE", "ROOT", "SHARDS", "LEADS", "FACT MEMORY", "OUTBOX"));
     for (NodeReport report : reports) {
       List<String> row = new ArrayList<>();
       row.add(Integer.toString(report.node().getId()));
