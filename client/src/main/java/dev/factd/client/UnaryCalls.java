@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class UnaryCalls implements Cluster.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
-  /** A call to an unhealthy node is repeated on a healthy one after this time. */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A read is repeated on a healthy node after its node has been unresponsive for this time. */
+  private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Longer, because a bulk definition stalls a node briefly and is expensive to repeat. */
+  private static final long CHANGE_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Cluster cluster;
   private final int maxPendingCount;
@@ -136,8 +139,8 @@ final class UnaryCalls implements Cluster.Listener {
         sendAttempt();
       } else {
         node.getHealth().checkProgress(nowNanos, sentNanos);
-        if (!node.isHealthy()
-            && nowNanos - sentNanos > HEDGE_DELAY_NANOS
+        if (node.getHealth()
+                .isUnresponsiveFor(isChange ? CHANGE_HEDGE_NANOS : READ_HEDGE_NANOS, nowNanos)
             && cluster.getNodes().stream().anyMatch(NodeConnection::isHealthy)) {
           failedNode = node;
           sendAttempt();

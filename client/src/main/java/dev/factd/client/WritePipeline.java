@@ -212,7 +212,9 @@ final class WritePipeline implements Cluster.Listener {
       } else if (nowNanos - write.sentNanos > SLOW_WRITE_NANOS) {
         cluster.refreshTopology();
         node.getHealth().checkProgress(nowNanos, write.sentNanos);
-        boolean isMisrouted = !node.isHealthy() || leaderChangeNanos - write.sentNanos > 0;
+        boolean isMisrouted =
+            node.getHealth().isUnresponsiveFor(SLOW_WRITE_NANOS, nowNanos)
+                || leaderChangeNanos - write.sentNanos > 0;
         if (isMisrouted && bestNode != null && bestNode.isHealthy()) {
           sendWrite(write, bestNode, nowNanos);
         }

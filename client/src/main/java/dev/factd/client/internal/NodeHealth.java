@@ -19,6 +19,7 @@ public final class NodeHealth {
   private final Cluster cluster;
   private final NodeConnection node;
   private boolean isResponsive = true;
+  private long changeNanos;
   private boolean isProbing;
   private long probeNanos = System.nanoTime() - SILENCE_NANOS;
   private long responseNanos = probeNanos;
@@ -31,6 +32,11 @@ public final class NodeHealth {
 
   boolean isResponsive() {
     return isResponsive;
+  }
+
+  /** Returns whether the node has been unresponsive for longer than a brief stall explains. */
+  public boolean isUnresponsiveFor(long durationNanos, long nowNanos) {
+    return !isResponsive && nowNanos - changeNanos >= durationNanos;
   }
 
   /** Records a response that needed a barrier. {@code latencyNanos} bounds the round trip. */
@@ -67,7 +73,7 @@ public final class NodeHealth {
         PROBE_TIMEOUT_NANOS,
         (response, status) -> {
           isProbing = false;
-          // A token that may not read evidence still gets a prompt rejection.
+          // A rejection, as of a revoked token, is an answer too.
           boolean hasAnswered = response != null || Failures.isPermanent(status);
           if (hasAnswered) {
             responseNanos = System.nanoTime();
@@ -83,6 +89,7 @@ public final class NodeHealth {
   private void setResponsive(boolean isResponsive) {
     if (this.isResponsive != isResponsive) {
       this.isResponsive = isResponsive;
+      changeNanos = System.nanoTime();
       cluster.notifyChange();
     }
   }
