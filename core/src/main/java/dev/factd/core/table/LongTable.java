@@ -55,10 +55,11 @@ public final class LongTable {
     long[] array = slots;
     for (int index = getHome(array, hash >>> 32); ; index = getNext(array, index)) {
       long stored = (long) SLOTS.getAcquire(array, index);
-      if (stored == hash) {
-        return (long) SLOTS.getAcquire(array, index + 1);
-      } else if (stored == 0) {
+      // An empty slot may keep an old value, and a client may ask for hash 0.
+      if (stored == 0) {
         return 0;
+      } else if (stored == hash) {
+        return (long) SLOTS.getAcquire(array, index + 1);
       }
     }
   }
