@@ -4,6 +4,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -123,13 +124,20 @@ final class ShardCalls {
   private void sendRequest(Pending pending) {
     long now = loop.getNanoTime();
     pending.resendNanos = now + RESEND_NANOS;
-    int leaderId = directory.getLeaderId(LeaderDirectory.getGroupId(pending.shard));
-    if (leaderId == LeaderDirectory.NO_LEADER) {
+    int groupId = LeaderDirectory.getGroupId(pending.shard);
+    Leadership leadership = directory.getLeadership(groupId);
+    if (leadership == null) {
       return;
     }
     ShardRequest.Builder request =
-        pending.call.createRequest(now).setCallId(pending.id).setShard(pending.shard);
-    sender.accept(leaderId, PeerMessage.newBuilder().setShardRequest(request).build());
+        pending
+            .call
+            .createRequest(now)
+            .setCallId(pending.id)
+            .setShard(pending.shard)
+            .setTerm(leadership.getTerm());
+    sender.accept(
+        directory.getLeaderId(groupId), PeerMessage.newBuilder().setShardRequest(request).build());
   }
 
   void receiveReply(ShardReply reply) {

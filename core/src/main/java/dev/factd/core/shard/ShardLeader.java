@@ -67,6 +67,7 @@ public final class ShardLeader {
   final NoticeDelivery delivery;
   private final FactInspector inspector;
   private final Sweeper sweeper;
+  private final CallHistory calls;
   private long tickNanos;
   private boolean isStopped;
 
@@ -96,6 +97,7 @@ public final class ShardLeader {
     delivery = new NoticeDelivery(this);
     inspector = new FactInspector(this);
     sweeper = new Sweeper(this);
+    calls = new CallHistory(this);
   }
 
   void start() {
@@ -239,6 +241,14 @@ public final class ShardLeader {
 
   /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
   public void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+    if (request.hasDefine() || request.hasSubscribe() || request.hasUnsubscribe()) {
+      calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
+    } else {
+      serveRequest(request, replier);
+    }
+  }
+
+  private void serveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
     ShardReply.Builder reply = ShardReply.newBuilder();
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
