@@ -19,6 +19,9 @@ final class EvidenceRows {
   final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
   volatile long newestTombstoneRevision;
 
+  // Excludes the queued tombstones whose keys have been written again.
+  int tombstoneCount;
+
   EvidenceRows(int... expectedSizes) {
     for (int kind = 0; kind < KIND_COUNT; kind++) {
       records[kind] = new RecordTable(expectedSizes[kind]);
@@ -29,7 +32,9 @@ final class EvidenceRows {
   void put(long hash, RootRecord record, byte[] encoded) {
     boolean isTombstone = record.isTombstone(hash);
     records[KeyHash.getKind(hash)].put(hash, encoded);
-    versions[KeyHash.getKind(hash)].put(hash, record.version() * 2 + (isTombstone ? 1 : 0));
+    long stored = record.version() * 2 + (isTombstone ? 1 : 0);
+    long previous = versions[KeyHash.getKind(hash)].put(hash, stored);
+    tombstoneCount += (int) ((stored & 1) - (previous & 1));
     if (isTombstone) {
       tombstones.enqueue(record.version());
       tombstones.enqueue(hash);
@@ -49,6 +54,7 @@ final class EvidenceRows {
       if (versions[kind].get(hash) == version * 2 + 1) {
         versions[kind].remove(hash);
         records[kind].remove(hash);
+        tombstoneCount--;
       }
     }
   }

@@ -74,7 +74,7 @@ public final class EvidenceTable {
 
   /** Runs on the node loop. */
   public int getTombstoneCount() {
-    return rows.tombstones.size() / 2;
+    return rows.tombstoneCount;
   }
 
   /** Counts key changes. Every counted change is visible. */
