@@ -23,6 +23,26 @@ final class CycleDetector {
     this.leader = leader;
   }
 
+  /**
+   * Copies the failure of a required input, or its absence, to a task. After a failure has ended,
+   * the next is held down for a growing time: otherwise the start and the end of a failure can
+   * follow each other around a cycle for ever.
+   *
+   * @return how long the failure is still held down, or 0
+   */
+  long inheritFailure(Task task, Task.Attempt attempt, @Nullable String failure, long now) {
+    if (failure == null && attempt.failure != null) {
+      attempt.holdDownEndNanos = now + (FIRST_PROBE_NANOS << Math.min(attempt.recoveryCount++, 6));
+    } else if (failure != null
+        && attempt.failure == null
+        && attempt.recoveryCount > 0
+        && attempt.holdDownEndNanos - now > 0) {
+      return attempt.holdDownEndNanos - now;
+    }
+    leader.tasks.setFailure(task, failure);
+    return 0;
+  }
+
   /** Probes with growing delays while the task stays WAITING. */
   void scheduleProbe(Task task) {
     scheduleProbe(task, FIRST_PROBE_NANOS);

@@ -99,7 +99,7 @@ final class Scheduler {
       leader.tasks.setAttempt(task, null);
     }
     List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
-    List<ResolvedInput> inputs = resolveHints(task, hints);
+    List<ResolvedInput> inputs = resolveHints(task, hints, now);
     if (inputs == null) {
       return;
     }
@@ -122,7 +122,7 @@ final class Scheduler {
   }
 
   /** Returns the hints that are VALID, or null if the task now waits. */
-  private @Nullable List<ResolvedInput> resolveHints(Task task, List<InputRef> hints) {
+  private @Nullable List<ResolvedInput> resolveHints(Task task, List<InputRef> hints, long now) {
     List<ResolvedInput> inputs = new ArrayList<>(hints.size());
     int blockedCount = 0;
     Watch required = null;
@@ -142,16 +142,19 @@ final class Scheduler {
         blockedCount++;
       }
     }
-    if (task.attempt != null && !task.attempt.requiredInputs.isEmpty()) {
-      leader.tasks.setFailure(task, failure);
-    }
+    long holdDownNanos =
+        task.attempt != null && !task.attempt.requiredInputs.isEmpty()
+            ? leader.cycles.inheritFailure(task, task.attempt, failure, now)
+            : 0;
     if (blockedCount == 0) {
       return inputs;
     }
     waitBudget--;
     task.blockedCount = blockedCount;
     leader.tasks.setState(task, Task.State.WAITING);
-    if (required != null) {
+    if (holdDownNanos > 0) {
+      leader.tasks.setTimer(task, holdDownNanos, () -> leader.tasks.wake(task));
+    } else if (required != null) {
       leader.cycles.scheduleProbe(task);
     } else {
       leader.tasks.setTimer(

@@ -33,6 +33,11 @@ final class Task {
     int lostLeaseCount;
     @Nullable String failure;
 
+    /** How often a required input has stopped failing, and when the last hold-down ends. */
+    int recoveryCount;
+
+    long holdDownEndNanos;
+
     Attempt(Closure closure, LongSet requiredInputs) {
       this.closure = closure;
       this.requiredInputs = requiredInputs;
