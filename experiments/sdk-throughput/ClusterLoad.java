@@ -135,11 +135,16 @@ public class ClusterLoad {
 
   private static void measurePeak(Path directory, String endpoints) throws Exception {
     List<Path> logs = new ArrayList<>();
+    List<JavaProcess> processes = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       logs.add(directory.resolve("load-" + index + ".log"));
-      JavaProcess.builder("SdkLoad", logs.get(index)).addArguments(endpoints, "lookups", "2", "1").start();
+      processes.add(JavaProcess.builder("SdkLoad", logs.get(index)).addArguments(endpoints, "lookups", "2", "1").start());
     }
-    Thread.sleep(13_000);
+    for (JavaProcess process : processes) {
+      while (process.isAlive()) {
+        Thread.sleep(100);
+      }
+    }
     for (Path log : logs) {
       System.out.print("peak: " + java.nio.file.Files.readString(log));
     }
