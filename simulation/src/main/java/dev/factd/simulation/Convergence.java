@@ -1,0 +1,156 @@
+package dev.factd.simulation;
+
+import static dev.factd.simulation.runtime.Invariant.CLUSTER_CONVERGES;
+import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardStatus;
+import dev.factd.simulation.client.ClientTransport;
+import dev.factd.simulation.client.Workload;
+import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.cluster.SimulatedNode;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.oracle.FinalState;
+import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Runs a cluster without faults and load until it has reached the recomputed state. */
+final class Convergence {
+  private static final long STEP_TIMEOUT_NANOS = 90 * SECOND;
+  private static final long POLL_NANOS = 30 * MILLISECOND;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final ClientTransport transport;
+  private final Workload workload;
+  private final Catalog catalog;
+
+  Convergence(
+      SimulatedCluster cluster, ClientTransport transport, Workload workload, Catalog catalog) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.transport = transport;
+    this.workload = workload;
+    this.catalog = catalog;
+  }
+
+  void waitForConvergence(List<String> evidenceKeys) {
+    // A fact's delete schedules its next definition up to 300 ms later.
+    scheduler.runFor(300 * MILLISECOND);
+    waitForCalls();
+    waitUntilEmpty(CLUSTER_CONVERGES, "nodes are not ready", this::findUnreadyNodes);
+    GetRequest get = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
+    transport.retryCall(api -> api.getEvidence(get), response -> {});
+    workload.defineFacts(new FinalState(cluster.getHistory(), catalog).getUndeterminedKeys());
+    waitForCalls();
+    FinalState expected = new FinalState(cluster.getHistory(), catalog);
+    // Repairs must finish without lookups, which could hide a lost wake-up.
+    waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "facts are not repaired",
+        () -> {
+          workload.removeAbandonedSubscription(fetchShardStatuses());
+          return expected.getKeysWithoutFinalNotice();
+        });
+    waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
+    waitUntilEmpty(P4_NOTICE_IS_DELIVERED, "notices are missing", workload::getMissingNotices);
+    waitUntilEmpty(CLUSTER_CONVERGES, "outboxes do not drain", this::findOutboxBacklogs);
+    if (cluster.getSettings().sweepIntervalMillis() < 1_000) {
+      waitUntilEmpty(CLUSTER_CONVERGES, "tombstones remain", this::findTombstones);
+      waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
+    }
+    for (SimulatedNode node : cluster.getNodes()) {
+      transport.sendCall(node.getNodeId(), api -> api.getEvidence(get), response -> {});
+    }
+    scheduler.runFor(POLL_NANOS);
+  }
+
+  private void waitForCalls() {
+    CLUSTER_CONVERGES.check(
+        scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
+        () -> "retried calls get no response; " + fetchStatuses());
+  }
+
+  private void waitUntilEmpty(Invariant invariant, String problem, Supplier<List<?>> finder) {
+    long startNanos = scheduler.getTimeNanos();
+    for (List<?> found = finder.get(); !found.isEmpty(); found = finder.get()) {
+      long elapsedNanos = scheduler.getTimeNanos() - startNanos;
+      if (elapsedNanos > STEP_TIMEOUT_NANOS) {
+        traceExplanations();
+        throw invariant.createViolation(problem + ": " + found);
+      }
+      scheduler.runFor(POLL_NANOS + elapsedNanos / 4);
+    }
+  }
+
+  private void traceExplanations() {
+    fetchStatuses().forEach(status -> scheduler.trace(status::toString));
+    for (String key : catalog.getFactKeys()) {
+      ExplainRequest request = ExplainRequest.newBuilder().setKey(key).build();
+      transport.sendCall(0, api -> api.explain(request), response -> {});
+    }
+    scheduler.runFor(POLL_NANOS);
+  }
+
+  private List<?> findUnreadyNodes() {
+    List<NodeStatus> statuses = fetchStatuses();
+    return statuses.size() < cluster.getNodes().size()
+        ? List.of("a node returns no status")
+        : statuses.stream().filter(status -> !status.getIsReady()).toList();
+  }
+
+  private List<String> findStatusMismatches(FinalState expected) {
+    LookupRequest request = LookupRequest.newBuilder().addAllKeys(catalog.getFactKeys()).build();
+    Set<String> mismatches = new TreeSet<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      String suffix = " on node " + node.getNodeId();
+      catalog.getFactKeys().forEach(key -> mismatches.add(key + suffix));
+      transport.sendLookup(
+          node.getNodeId(),
+          request,
+          (key, result) -> {
+            mismatches.remove(key + suffix);
+            FactStatus status = expected.getExpectedStatus(key);
+            if (result.getStatus() != status) {
+              mismatches.add(key + suffix + " is " + result.getStatus() + ", expected " + status);
+            }
+          });
+    }
+    scheduler.runUntil(mismatches::isEmpty, POLL_NANOS);
+    return List.copyOf(mismatches);
+  }
+
+  private List<ShardStatus> findOutboxBacklogs() {
+    List<ShardStatus> shards = fetchShardStatuses();
+    workload.removeAbandonedSubscription(shards);
+    return shards.stream().filter(shard -> shard.getOutboxBytes() > 0).toList();
+  }
+
+  private List<NodeStatus> findTombstones() {
+    return fetchStatuses().stream().filter(status -> status.getTombstoneCount() > 0).toList();
+  }
+
+  private List<ShardStatus> fetchShardStatuses() {
+    return fetchStatuses().stream().flatMap(status -> status.getShardsList().stream()).toList();
+  }
+
+  private List<NodeStatus> fetchStatuses() {
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      transport.sendCall(node.getNodeId(), api -> api.getStatus(), statuses::add);
+    }
+    scheduler.runUntil(() -> statuses.size() == cluster.getNodes().size(), 5 * SECOND);
+    return List.copyOf(statuses);
+  }
+}

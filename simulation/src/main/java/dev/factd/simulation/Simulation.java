@@ -1,0 +1,74 @@
+package dev.factd.simulation;
+
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
+import dev.factd.simulation.client.ClientTransport;
+import dev.factd.simulation.client.Workload;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.cluster.FaultInjector;
+import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.RandomGraph;
+import dev.factd.simulation.oracle.HistoryChecker;
+import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.Scheduler.TraceLevel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs one seed: a random cluster under random load and faults, its convergence, and the oracle.
+ */
+public final class Simulation {
+  /** What a seed did. Two runs of one seed have equal summaries. */
+  public record Summary(
+      long eventCount, long simulatedNanos, int faultCount, HistoryChecker.Coverage coverage) {}
+
+  private Simulation() {}
+
+  /** Throws an {@link AssertionError} that names the replay command if the seed fails. */
+  public static Summary runSeed(long seed, TraceLevel traceLevel) {
+    Scheduler scheduler = new Scheduler(seed, traceLevel);
+    try {
+      return runPhases(scheduler);
+    } catch (RuntimeException | AssertionError | StackOverflowError error) {
+      throw new AssertionError(
+          "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API"
+              .formatted(
+                  seed,
+                  scheduler.getTimeNanos() / Scheduler.MILLISECOND,
+                  error instanceof Invariant.Violation ? error.getMessage() : error,
+                  seed),
+          error);
+    }
+  }
+
+  private static Summary runPhases(Scheduler scheduler) {
+    ClusterSettings settings = ClusterSettings.drawSettings(scheduler);
+    RandomGraph.Shape shape = scheduler.drawElement(List.of(RandomGraph.Shape.values()));
+    scheduler.trace(() -> settings + " " + shape);
+    Catalog catalog = new Catalog();
+    RandomGraph graph = new RandomGraph(scheduler, catalog, shape);
+    SimulatedCluster cluster = new SimulatedCluster(scheduler, settings);
+    ClientTransport transport = new ClientTransport(cluster);
+    Workload workload = new Workload(cluster, transport, catalog, graph);
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    workload.start(() -> started.complete(true));
+    Invariant.CLUSTER_CONVERGES.check(
+        scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
+
+    FaultInjector faults = new FaultInjector(cluster);
+    faults.start();
+    scheduler.runFor(scheduler.drawLogUniform(SECOND, 6 * SECOND));
+    faults.stop();
+    workload.stop();
+
+    new Convergence(cluster, transport, workload, catalog)
+        .waitForConvergence(graph.getEvidenceKeys());
+    return new Summary(
+        scheduler.getEventCount(),
+        scheduler.getTimeNanos(),
+        faults.getFaultCount(),
+        HistoryChecker.checkHistory(cluster.getHistory(), catalog));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.factd.simulation.client;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.FunctionOffer;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
+import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker with one stream to every node. A faulty one is also a zombie, and fails at random. */
+public final class Worker {
+  private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND;
+
+  /**
+   * The settings that a worker announces.
+   *
+   * @param functionVersions the deployed versions; the worker reconnects after they change
+   */
+  public record Settings(
+      String name,
+      Map<String, Integer> functionVersions,
+      int leaseMillis,
+      int timeoutMillis,
+      int capacityPerShard) {
+    public WorkRequest createHelloRequest() {
+      WorkerHello.Builder hello =
+          WorkerHello.newBuilder().setWorkerName(name).setLeaseMs(leaseMillis);
+      functionVersions.forEach(
+          (function, version) ->
+              hello.addFunctions(
+                  FunctionOffer.newBuilder()
+                      .setFunction(function)
+                      .setVersion(version)
+                      .setTimeoutMs(timeoutMillis)));
+      return WorkRequest.newBuilder().setHello(hello).setCapacityPerShard(capacityPerShard).build();
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Catalog catalog;
+  private final Settings settings;
+  private final SimulatedProcess.Loop loop;
+  private final List<Connection> connections = new ArrayList<>();
+  private double faultProbability;
+
+  public Worker(SimulatedCluster cluster, Catalog catalog, Settings settings) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.catalog = catalog;
+    this.settings = settings;
+    this.loop = new SimulatedProcess(scheduler, settings.name, 0).createLoop("loop");
+    for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
+      connections.add(new Connection(nodeId));
+    }
+    loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
+  }
+
+  /** Sets the probability of each kind of misbehavior for each lease. */
+  public void setFaultProbability(double probability) {
+    faultProbability = probability;
+  }
+
+  /** Closes all streams. The worker reconnects, and its running jobs become zombies. */
+  public void disconnect() {
+    connections.forEach(connection -> connection.stream.close());
+  }
+
+  private void sendHeartbeats() {
+    WorkerHello deployedHello = settings.createHelloRequest().getHello();
+    for (int nodeId = 0; nodeId < connections.size(); nodeId++) {
+      Connection connection = connections.get(nodeId);
+      if (!connection.stream.isOpen() || !connection.hello.equals(deployedHello)) {
+        connection.stream.close();
+        connections.set(nodeId, new Connection(nodeId));
+      } else if (!connection.jobs.isEmpty()) {
+        connection.stream.sendRequest(WorkRequest.getDefaultInstance());
+      }
+    }
+    loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
+  }
+
+  private boolean drawFault() {
+    return scheduler.drawBoolean(faultProbability);
+  }
+
+  /** Resends a result to every node, as a worker does that got no outcome. */
+  private void retryResult(Job job, Program.Result result) {
+    for (Connection connection : connections) {
+      connection.stream.sendRequest(job.createResultRequest(result, true));
+    }
+  }
+
+  private final class Connection {
+    final WorkerHello hello;
+    final ClientStream<WorkRequest, WorkResponse> stream;
+    final Map<Job.Id, Job> jobs = new HashMap<>();
+
+    Connection(int nodeId) {
+      WorkRequest helloRequest = settings.createHelloRequest();
+      hello = helloRequest.getHello();
+      stream =
+          new ClientStream<>(
+              cluster,
+              nodeId,
+              NodeApi::openWorkSession,
+              response -> loop.execute(() -> handleResponse(response)));
+      stream.sendRequest(helloRequest);
+    }
+
+    private void handleResponse(WorkResponse response) {
+      for (LeaseBatch batch : response.getLeasesList()) {
+        for (Lease lease : batch.getLeasesList()) {
+          Job job = new Job(batch, lease, hello, catalog);
+          jobs.put(job.getId(), job);
+          continueJob(job);
+        }
+      }
+      for (ReadResponse read : response.getReadsList()) {
+        Job job = jobs.get(new Job.Id(read.getShard(), read.getTerm(), read.getCounter()));
+        if (job != null && read.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
+          job.addInputs(read.getInputsList());
+          continueJob(job);
+        } else if (job != null) {
+          jobs.remove(job.getId());
+        }
+      }
+    }
+
+    private void continueJob(Job job) {
+      Program.Result result = job.runProgram();
+      if (result instanceof Program.Suspended suspended) {
+        stream.sendRequest(job.createReadRequest(suspended.key()));
+        return;
+      }
+      long computeNanos = job.getProgram().computeNanos();
+      if (drawFault()) {
+        computeNanos += drawLongDelayNanos();
+      }
+      if (scheduler.drawBoolean(faultProbability / 4)) {
+        loop.pause(drawLongDelayNanos());
+      }
+      loop.schedule(computeNanos, () -> finishJob(job, result));
+    }
+
+    private long drawLongDelayNanos() {
+      return scheduler.drawLogUniform(20 * MILLISECOND, 2_000 * MILLISECOND);
+    }
+
+    private void finishJob(Job job, Program.Result result) {
+      jobs.remove(job.getId());
+      if (!stream.isOpen()) {
+        retryResult(job, result);
+        return;
+      }
+      if (drawFault()) {
+        // The commit that follows a failure report or a release must be rejected.
+        stream.sendRequest(
+            job.createResultRequest(
+                scheduler.drawElement(
+                    List.of(
+                        ResultKind.RESULT_KIND_FAIL,
+                        ResultKind.RESULT_KIND_RELEASE,
+                        ResultKind.RESULT_KIND_RENEW))));
+      }
+      stream.sendRequest(job.createResultRequest(result, false));
+      if (drawFault()) {
+        stream.sendRequest(job.createResultRequest(result, true));
+      }
+      if (scheduler.drawBoolean(faultProbability / 2)) {
+        loop.schedule(
+            scheduler.drawExponential(MILLISECOND),
+            () -> {
+              stream.close();
+              loop.schedule(drawLongDelayNanos(), () -> retryResult(job, result));
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.factd.simulation.client;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.RandomGraph;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** All clients of a random simulation: writers, readers, workers and subscribers. */
+public final class Workload {
+  private static final String ABANDONED_SUBSCRIPTION = "abandoned";
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final ClientTransport transport;
+  private final Catalog catalog;
+  private final RandomGraph graph;
+  private final Map<String, Integer> functionVersions = new TreeMap<>();
+  private final WriteLoad writeLoad;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Subscriber> subscribers = new ArrayList<>();
+  private boolean isActive = true;
+
+  public Workload(
+      SimulatedCluster cluster, ClientTransport transport, Catalog catalog, RandomGraph graph) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.random = scheduler.getRandom();
+    this.transport = transport;
+    this.catalog = catalog;
+    this.graph = graph;
+    RandomGraph.FUNCTIONS.forEach(function -> functionVersions.put(function, 1));
+    this.writeLoad = new WriteLoad(cluster, transport, catalog, graph, functionVersions);
+  }
+
+  /** Creates the subscription from which the oracle learns every commit, then starts the load. */
+  public void start(Runnable onStarted) {
+    SubscribeRequest audit = SubscribeRequest.newBuilder().setName("audit").build();
+    transport.retryCall(
+        api -> api.subscribe(audit),
+        response -> {
+          startSubscriber(audit, 0);
+          startLoad();
+          onStarted.run();
+        });
+  }
+
+  private void startLoad() {
+    writeLoad.start(() -> isActive);
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      startWorker("worker " + count);
+    }
+    scheduler.repeatWhile(
+        () -> isActive,
+        scheduler.drawLogUniform(3 * MILLISECOND, 100 * MILLISECOND),
+        this::sendRead);
+    for (int count = random.nextInt(3); count > 0; count--) {
+      String name = "subscription " + count;
+      scheduler.schedule(scheduler.drawExponential(200 * MILLISECOND), () -> addSubscription(name));
+    }
+    if (scheduler.drawBoolean(0.1)) {
+      SubscribeRequest request =
+          SubscribeRequest.newBuilder().setName(ABANDONED_SUBSCRIPTION).build();
+      transport.retryCall(api -> api.subscribe(request), response -> {});
+    }
+  }
+
+  /** Stops new requests and client faults. Workers and subscribers go on. */
+  public void stop() {
+    isActive = false;
+    workers.forEach(worker -> worker.setFaultProbability(0));
+    for (Subscriber subscriber : subscribers) {
+      subscriber.setCrashProbability(0);
+      subscriber.setAbsent(false);
+    }
+  }
+
+  /** Deletes the subscription without consumers, if any node reports it. */
+  public void removeAbandonedSubscription(List<ShardStatus> shards) {
+    if (shards.stream()
+        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
+        .anyMatch(subscription -> subscription.getName().equals(ABANDONED_SUBSCRIPTION))) {
+      UnsubscribeRequest request =
+          UnsubscribeRequest.newBuilder().setName(ABANDONED_SUBSCRIPTION).build();
+      transport.retryCall(api -> api.unsubscribe(request), response -> {});
+    }
+  }
+
+  public void defineFacts(List<String> keys) {
+    writeLoad.defineFacts(keys);
+  }
+
+  public List<Notice> getMissingNotices() {
+    return subscribers.stream()
+        .flatMap(subscriber -> subscriber.getMissingNotices().stream())
+        .toList();
+  }
+
+  private void startWorker(String name) {
+    Worker worker =
+        new Worker(
+            cluster,
+            catalog,
+            new Worker.Settings(
+                name,
+                functionVersions,
+                scheduler.drawElement(List.of(250, 250, 1_000, 10_000)),
+                scheduler.drawElement(List.of(1_000, 300_000)),
+                scheduler.drawElement(List.of(1, 4, 64))));
+    workers.add(worker);
+    worker.setFaultProbability(scheduler.drawElement(List.of(0.0, 0.02, 0.15)));
+    if (scheduler.drawBoolean(0.3)) {
+      scheduler.repeatWhile(() -> isActive, SECOND, worker::disconnect);
+    }
+  }
+
+  /** A write that starts after the subscription returns marks the first revision that is due. */
+  private void addSubscription(String name) {
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder()
+            .setName(name)
+            .setPrefix(random.nextBoolean() ? "" : scheduler.drawElement(RandomGraph.FACT_PREFIXES))
+            .build();
+    WriteRequest.Builder marker = WriteRequest.newBuilder().addChanges(Writer.createPut(name, 0));
+    if (isActive) {
+      transport.retryCall(
+          api -> api.subscribe(request),
+          response ->
+              new Writer(cluster, transport)
+                  .sendWrite(marker, write -> startSubscriber(request, write.getRevision())));
+    }
+  }
+
+  private void startSubscriber(SubscribeRequest subscription, long firstRevision) {
+    Subscriber subscriber =
+        new Subscriber(
+            cluster, subscription, firstRevision, random.nextInt(1, 3), this::rereadFact);
+    subscribers.add(subscriber);
+    if (isActive) {
+      subscriber.setCrashProbability(scheduler.drawElement(List.of(0.0, 0.05)));
+    }
+    if (scheduler.drawBoolean(0.3)) {
+      scheduler.repeatWhile(
+          () -> isActive, SECOND / 2, () -> subscriber.setAbsent(random.nextBoolean()));
+    }
+  }
+
+  private void rereadFact(Notice notice) {
+    if (isActive && scheduler.drawBoolean(0.3)) {
+      LookupRequest request = LookupRequest.newBuilder().addKeys(notice.getKey()).build();
+      transport.sendLookup(cluster.drawNodeId(), request, (key, result) -> {});
+    }
+  }
+
+  private void sendRead() {
+    int nodeId = cluster.drawNodeId();
+    switch (random.nextInt(20)) {
+      case 0, 1 -> {
+        ExplainRequest request = ExplainRequest.newBuilder().setKey(graph.drawFactKey()).build();
+        transport.sendCall(nodeId, api -> api.explain(request), response -> {});
+      }
+      case 2, 3 -> {
+        GetRequest request =
+            GetRequest.newBuilder()
+                .addKeys(graph.drawEvidenceKey())
+                .addKeys(graph.drawEvidenceKey())
+                .build();
+        transport.sendCall(nodeId, api -> api.getEvidence(request), response -> {});
+      }
+      case 4 -> sendScan(nodeId);
+      default -> sendLookup(nodeId);
+    }
+  }
+
+  private void sendScan(int nodeId) {
+    if (random.nextBoolean()) {
+      ScanFactsRequest request =
+          ScanFactsRequest.newBuilder()
+              .setShard(random.nextInt(cluster.getSettings().shardCount()))
+              .build();
+      transport.sendCall(nodeId, api -> api.scanFacts(request), response -> {});
+    } else {
+      ScanEvidenceRequest request = ScanEvidenceRequest.newBuilder().setPrefix("e1").build();
+      transport.sendCall(nodeId, api -> api.scanEvidence(request), response -> {});
+    }
+  }
+
+  private void sendLookup(int nodeId) {
+    LookupRequest.Builder request =
+        LookupRequest.newBuilder()
+            .setFirstId(random.nextInt(1_000))
+            .setIncludeStaleValue(random.nextBoolean())
+            .setWaitMs(scheduler.drawElement(List.of(0, 0, 0, 0, 20, 500)));
+    do {
+      request.addKeys(graph.drawFactKey());
+    } while (random.nextBoolean());
+    transport.sendLookup(nodeId, request.build(), (key, result) -> {});
+  }
+}

@@ -1,0 +1,55 @@
+package dev.factd.simulation.cluster;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The layout and the settings of a simulated cluster.
+ *
+ * @param shardLoopCount the number of loops that the shards of one node share
+ * @param maxClockDrift the largest relative error of a clock's rate
+ */
+public record ClusterSettings(
+    int nodeCount,
+    int replicaCount,
+    int shardCount,
+    int shardLoopCount,
+    long outboxQuotaBytes,
+    long sweepIntervalMillis,
+    double maxClockDrift,
+    RaftSettings raft) {
+
+  public static ClusterSettings drawSettings(Scheduler scheduler) {
+    int nodeCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 6));
+    int replicaCount = nodeCount < 5 ? nodeCount : scheduler.drawElement(List.of(3, 3, 5));
+    int shardCount = scheduler.drawElement(List.of(1, 1, 2, 2, 3, 4, 5, 6));
+    return new ClusterSettings(
+        nodeCount,
+        replicaCount,
+        shardCount,
+        scheduler.getRandom().nextInt(shardCount) + 1,
+        scheduler.drawElement(List.of(300L, 2_000L, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES)),
+        scheduler.drawElement(List.of(100L, 500L, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)),
+        scheduler.drawElement(List.of(0.0, 0.01, 0.3)),
+        RaftSettings.drawSettings(scheduler));
+  }
+
+  NodeConfig createNodeConfig(int nodeId) {
+    List<NodeInfo> nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(
+                id ->
+                    NodeInfo.newBuilder()
+                        .setId(id)
+                        .setClientAddress("node" + id + ":1")
+                        .setPeerAddress("node" + id + ":2")
+                        .build())
+            .toList();
+    return new NodeConfig(
+        nodeId, nodes, shardCount, replicaCount, outboxQuotaBytes, sweepIntervalMillis);
+  }
+}

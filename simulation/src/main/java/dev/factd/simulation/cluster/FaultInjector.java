@@ -1,0 +1,197 @@
+package dev.factd.simulation.cluster;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
+import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.consensus.Replica;
+import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Injects overlapping faults. Each seed enables a random subset of the kinds. */
+public final class FaultInjector {
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Network network;
+  private final SimulatedConsensus consensus;
+  private final Map<Integer, Disk> backups = new HashMap<>();
+  // Nodes that lost data and have not caught up since. Invariant: a minority of any group.
+  private final Set<Integer> damagedNodeIds = new TreeSet<>();
+  private Network.Filter partition = Network.Filter.NONE;
+  private double stepPauseProbability;
+  private boolean isActive = true;
+  private int faultCount;
+
+  public FaultInjector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.random = scheduler.getRandom();
+    this.network = cluster.getNetwork();
+    this.consensus = cluster.getConsensus();
+  }
+
+  public void start() {
+    List<Runnable> faults =
+        new ArrayList<>(
+            List.of(
+                this::partitionNetwork,
+                this::partitionNetwork,
+                this::changeNetworkQuality,
+                () -> restartNode(drawTargetId()),
+                this::restartWithDamagedDisk,
+                this::restartCluster,
+                () -> drawTargetProcess().pause(drawDurationNanos()),
+                () ->
+                    scheduler
+                        .drawElement(drawTargetProcess().getLoops())
+                        .pause(drawDurationNanos()),
+                () -> drawTargetProcess().advanceClock(drawDurationNanos() * 10),
+                () -> applyToReplica(Replica::startElection),
+                () -> applyToReplica(replica -> replica.delayApply(drawDurationNanos()))));
+    faults.removeIf(fault -> scheduler.drawBoolean(0.5));
+    stepPauseProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.0005, 0.005));
+    applyStepPauseProbability();
+    if (!faults.isEmpty()) {
+      scheduler.repeatWhile(
+          () -> isActive,
+          scheduler.drawLogUniform(80 * MILLISECOND, SECOND),
+          () -> {
+            faultCount++;
+            scheduler.drawElement(faults).run();
+          });
+    }
+  }
+
+  /** Heals the network and starts all nodes. Pauses end by themselves. */
+  public void stop() {
+    scheduler.trace(() -> "faults stop");
+    isActive = false;
+    stepPauseProbability = 0;
+    network.dropMessages(Network.Filter.NONE);
+    network.setQuality(Network.Quality.RELIABLE);
+    for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
+      startNode(nodeId);
+    }
+  }
+
+  public int getFaultCount() {
+    return faultCount;
+  }
+
+  private void partitionNetwork() {
+    Set<Integer> side = new TreeSet<>(Set.of(drawTargetId()));
+    while (scheduler.drawBoolean(0.1 * cluster.getNodes().size())) {
+      side.add(cluster.drawNodeId());
+    }
+    boolean dropsOutbound = scheduler.drawBoolean(0.8);
+    boolean dropsInbound = !dropsOutbound || scheduler.drawBoolean(0.75);
+    // A partition of one channel lets a node pass barriers while one of its replicas is cut off.
+    boolean dropsAllChannels = scheduler.drawBoolean(0.6);
+    int onlyChannel = random.nextInt(Network.PEER_CHANNEL, cluster.getSettings().shardCount() + 1);
+    Network.Filter filter =
+        (senderId, receiverId, channel) ->
+            side.contains(senderId) != side.contains(receiverId)
+                && (side.contains(senderId) ? dropsOutbound : dropsInbound)
+                && (dropsAllChannels || channel == onlyChannel);
+    scheduler.trace(
+        () ->
+            "partition of %s: outbound=%b inbound=%b channel=%s"
+                .formatted(
+                    side, dropsOutbound, dropsInbound, dropsAllChannels ? "all" : onlyChannel));
+    partition = filter;
+    network.dropMessages(filter);
+    scheduler.schedule(
+        drawDurationNanos() * 2,
+        () -> {
+          if (partition.equals(filter)) {
+            scheduler.trace(() -> "partition heals");
+            network.dropMessages(Network.Filter.NONE);
+          }
+        });
+  }
+
+  private void changeNetworkQuality() {
+    Network.Quality quality =
+        new Network.Quality(
+            scheduler.drawLogUniform(50 * MICROSECOND, 10 * MILLISECOND),
+            scheduler.drawElement(List.of(0.0, 0.02, 0.2)),
+            scheduler.drawElement(List.of(0.0, 0.02, 0.2)),
+            scheduler.drawElement(List.of(0.0, 0.005, 0.05)));
+    scheduler.trace(quality::toString);
+    network.setQuality(quality);
+  }
+
+  private void restartNode(int nodeId) {
+    cluster.crashNode(nodeId);
+    scheduler.schedule(drawDurationNanos(), () -> startNode(nodeId));
+  }
+
+  private void restartCluster() {
+    if (scheduler.drawBoolean(0.3)) {
+      for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
+        restartNode(nodeId);
+      }
+    }
+  }
+
+  private void restartWithDamagedDisk() {
+    damagedNodeIds.removeIf(cluster::hasNodeCaughtUp);
+    int nodeId = drawTargetId();
+    if (damagedNodeIds.size() < cluster.getSettings().replicaCount() / 2) {
+      damagedNodeIds.add(nodeId);
+      restartNode(nodeId);
+      Disk disk = backups.getOrDefault(nodeId, new Disk());
+      backups.remove(nodeId);
+      scheduler.trace(() -> "node " + nodeId + " gets the disk " + disk);
+      consensus.replaceDisk(nodeId, disk);
+    }
+    int backupNodeId = cluster.drawNodeId();
+    backups.putIfAbsent(backupNodeId, consensus.copyDisk(backupNodeId));
+  }
+
+  private void startNode(int nodeId) {
+    cluster.startNode(nodeId);
+    applyStepPauseProbability();
+  }
+
+  private void applyStepPauseProbability() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getProcess().setStepPauseProbability(stepPauseProbability);
+    }
+  }
+
+  private void applyToReplica(Consumer<Replica> fault) {
+    List<Replica> replicas = consensus.getReplicas();
+    if (!replicas.isEmpty()) {
+      fault.accept(scheduler.drawElement(replicas));
+    }
+  }
+
+  /** Prefers nodes that lead a group. */
+  private int drawTargetId() {
+    List<Replica> leaders = consensus.getReplicas().stream().filter(Replica::isLeader).toList();
+    return leaders.isEmpty() || random.nextBoolean()
+        ? cluster.drawNodeId()
+        : scheduler.drawElement(leaders).getNodeId();
+  }
+
+  private SimulatedProcess drawTargetProcess() {
+    return cluster.getNode(drawTargetId()).getProcess();
+  }
+
+  private long drawDurationNanos() {
+    return scheduler.drawLogUniform(10 * MILLISECOND, 1_200 * MILLISECOND);
+  }
+}

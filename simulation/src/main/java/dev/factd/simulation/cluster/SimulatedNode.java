@@ -1,0 +1,152 @@
+package dev.factd.simulation.cluster;
+
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.NoticeLog;
+import dev.factd.core.node.Node;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.simulation.consensus.Replica;
+import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.simulation.oracle.NodeProbe;
+import dev.factd.simulation.oracle.RecordingNode;
+import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.SimulatedProcess;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One run of the production {@link Node}, from its start to its crash. */
+public final class SimulatedNode implements Environment, NodeProbe {
+  private final SimulatedCluster cluster;
+  private final int nodeId;
+  private final SimulatedProcess process;
+  private final SimulatedProcess.Loop nodeLoop;
+  private final SimulatedProcess.Loop connectionLoop;
+  private final List<SimulatedProcess.Loop> shardLoops;
+  private final Node node;
+  private final NodeApi recordingApi;
+  private List<Integer> peerIds = List.of();
+
+  SimulatedNode(SimulatedCluster cluster, int nodeId) {
+    ClusterSettings settings = cluster.getSettings();
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    process =
+        new SimulatedProcess(cluster.getScheduler(), "node " + nodeId, settings.maxClockDrift());
+    nodeLoop = process.createLoop("node loop");
+    connectionLoop = process.createLoop("connection loop");
+    shardLoops =
+        IntStream.range(0, settings.shardLoopCount())
+            .mapToObj(index -> process.createLoop("shard loop " + index))
+            .toList();
+    node = new Node(settings.createNodeConfig(nodeId), this);
+    recordingApi = new RecordingNode(node, this, cluster.getHistory());
+    node.start();
+  }
+
+  /** Returns the API whose calls the oracle checks. Requests must be well formed. */
+  public NodeApi getRecordingApi() {
+    return recordingApi;
+  }
+
+  /** Returns the API without the oracle. */
+  public NodeApi getApi() {
+    return node;
+  }
+
+  /** Returns the loop that stands for the threads of client connections. */
+  public SimulatedProcess.Loop getConnectionLoop() {
+    return connectionLoop;
+  }
+
+  @Override
+  public SimulatedProcess.Loop getNodeLoop() {
+    return nodeLoop;
+  }
+
+  @Override
+  public SimulatedProcess.Loop getShardLoop(int shard) {
+    return shardLoops.get(shard % shardLoops.size());
+  }
+
+  @Override
+  public ConsensusFactory getConsensusFactory() {
+    return cluster.getConsensus().createFactory(nodeId, process);
+  }
+
+  @Override
+  public void sendMessage(int receiverId, PeerMessage message) {
+    cluster.getScheduler().tracePeerMessage(() -> nodeId + " -> " + receiverId + " " + message);
+    if (!peerIds.contains(receiverId)) {
+      return;
+    }
+    cluster
+        .getNetwork()
+        .sendMessage(
+            nodeId,
+            receiverId,
+            Network.PEER_CHANNEL,
+            () -> cluster.getNode(receiverId).deliverMessage(nodeId, message));
+  }
+
+  private void deliverMessage(int senderId, PeerMessage message) {
+    EventLoop loop = message.hasSync() ? nodeLoop : connectionLoop;
+    loop.execute(() -> node.receiveMessage(senderId, message));
+  }
+
+  @Override
+  public void updatePeers(List<NodeInfo> nodes) {
+    peerIds = nodes.stream().map(NodeInfo::getId).toList();
+  }
+
+  @Override
+  public NoticeLog createNoticeLog(int shard) {
+    return new MemoryNoticeLog();
+  }
+
+  @Override
+  public long getRandomSeed() {
+    return cluster.getScheduler().getRandom().nextLong();
+  }
+
+  @Override
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public boolean isInMinoritySince(long timeNanos) {
+    Network network = cluster.getNetwork();
+    return matchesRootMajority(
+        voter ->
+            network.isLinkDownSince(voter, nodeId, timeNanos)
+                || network.isLinkDownSince(nodeId, voter, timeNanos));
+  }
+
+  @Override
+  public boolean isUnreachableSince(long timeNanos) {
+    return matchesRootMajority(
+        voter -> cluster.getNetwork().isLinkDownSince(voter, nodeId, timeNanos));
+  }
+
+  private boolean matchesRootMajority(Predicate<Integer> otherVoterFilter) {
+    List<Integer> voters =
+        cluster.getConsensus().getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters();
+    return voters.stream().filter(voter -> voter != nodeId).filter(otherVoterFilter).count()
+        > voters.size() / 2;
+  }
+
+  @Override
+  public boolean hasCaughtUp() {
+    Replica root = cluster.getConsensus().findReplica(nodeId, SimulatedConsensus.ROOT_GROUP_ID);
+    return root != null && root.hasCaughtUp();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.factd.simulation.consensus;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.core.api.EventLoop;
+import dev.factd.simulation.runtime.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/** Makes one replica's calls to its state machine: in order, possibly late, with snapshots. */
+final class Applier {
+  private final Scheduler scheduler;
+  private final RaftSettings settings;
+  private final RaftLog log;
+  private final EventLoop loop;
+  private final StateMachine stateMachine;
+  private final Executor executor;
+  private final ArrayDeque<Runnable> delayedCalls = new ArrayDeque<>();
+  private LogPosition position = LogPosition.EMPTY;
+  private Members members;
+  private int activeDelayCount;
+  private boolean isCapturing;
+  private boolean isCaughtUpQueued;
+  private boolean hasCaughtUp;
+  private boolean isLeading;
+  private boolean isStopped;
+
+  Applier(
+      Scheduler scheduler,
+      RaftSettings settings,
+      RaftLog log,
+      EventLoop loop,
+      StateMachine stateMachine,
+      Executor executor) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.log = log;
+    this.loop = loop;
+    this.stateMachine = stateMachine;
+    this.executor = executor;
+    this.members = log.getSnapshot().members();
+  }
+
+  /** Returns the last position that has been queued for the state machine. */
+  LogPosition getPosition() {
+    return position;
+  }
+
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  void loadSnapshot() {
+    RaftLog.Snapshot snapshot = log.getSnapshot();
+    position = snapshot.position();
+    if (position.index() > 0) {
+      try {
+        queueCall(stateMachine.readSnapshot(snapshot.state().newInput()));
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+    reportMembers(snapshot.members());
+  }
+
+  void applyNextEntry() {
+    long index = position.index() + 1;
+    RaftLog.Entry entry = log.getEntry(index);
+    position = new LogPosition(entry.term(), index);
+    ByteString payload = entry.payload();
+    if (payload != null) {
+      queueCall(() -> stateMachine.applyEntry(index, entry.term(), payload.toByteArray()));
+    } else if (!entry.members().equals(members)) {
+      reportMembers(entry.members());
+    }
+    if (!isCapturing && index - log.getSnapshotIndex() >= settings.snapshotEntryCount()) {
+      isCapturing = true;
+      LogPosition capturedPosition = position;
+      queueCall(() -> captureSnapshot(capturedPosition, entry.members()));
+    }
+  }
+
+  void reportCaughtUp() {
+    if (!isCaughtUpQueued) {
+      isCaughtUpQueued = true;
+      queueCall(
+          () -> {
+            hasCaughtUp = true;
+            stateMachine.onCaughtUp();
+          });
+    }
+  }
+
+  void reportLeaderStart(long term) {
+    if (!isLeading) {
+      isLeading = true;
+      reportCaughtUp();
+      queueCall(() -> stateMachine.onLeaderStart(term));
+    }
+  }
+
+  void reportLeaderStop() {
+    if (isLeading) {
+      isLeading = false;
+      queueCall(stateMachine::onLeaderStop);
+    }
+  }
+
+  void delayCalls(long durationNanos) {
+    activeDelayCount++;
+    loop.schedule(
+        durationNanos,
+        () -> {
+          activeDelayCount--;
+          flushCalls();
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void reportMembers(Members next) {
+    members = next;
+    queueCall(() -> stateMachine.onMembersChange(next));
+  }
+
+  private void captureSnapshot(LogPosition capturedPosition, Members capturedMembers) {
+    StateMachine.Snapshot capture = stateMachine.captureSnapshot();
+    loop.schedule(
+        scheduler.drawLogUniform(100 * MICROSECOND, 300 * MILLISECOND),
+        () -> {
+          ByteString.Output output = ByteString.newOutput();
+          try (capture) {
+            capture.writeTo(output);
+          } catch (IOException error) {
+            throw new UncheckedIOException(error);
+          }
+          log.putSnapshot(
+              new RaftLog.Snapshot(capturedPosition, capturedMembers, output.toByteString()));
+          isCapturing = false;
+        });
+  }
+
+  private void queueCall(Runnable call) {
+    delayedCalls.add(call);
+    flushCalls();
+  }
+
+  private void flushCalls() {
+    while (activeDelayCount == 0 && !delayedCalls.isEmpty()) {
+      Runnable call = delayedCalls.remove();
+      executor.execute(
+          () -> {
+            if (!isStopped) {
+              call.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.factd.simulation.consensus;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The durable state of one node, by group id. A new disk is empty. */
+public final class Disk {
+  final Map<Integer, RaftLog> logs = new TreeMap<>();
+
+  @Override
+  public String toString() {
+    return logs.toString();
+  }
+}

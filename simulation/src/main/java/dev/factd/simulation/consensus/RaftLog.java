@@ -1,0 +1,105 @@
+package dev.factd.simulation.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state of one replica. */
+final class RaftLog {
+  static final int NO_VOTE = -1;
+
+  /** An entry without a payload starts a term or changes the members. */
+  record Entry(long term, @Nullable ByteString payload, Members members) {}
+
+  record Snapshot(LogPosition position, Members members, ByteString state) {}
+
+  long term;
+  int votedFor = NO_VOTE;
+  private Snapshot snapshot;
+  private final List<Entry> entries = new ArrayList<>();
+
+  RaftLog(Members initialMembers) {
+    snapshot = new Snapshot(LogPosition.EMPTY, initialMembers, ByteString.EMPTY);
+  }
+
+  RaftLog copyLog() {
+    RaftLog copy = new RaftLog(snapshot.members);
+    copy.term = term;
+    copy.votedFor = votedFor;
+    copy.snapshot = snapshot;
+    copy.entries.addAll(entries);
+    return copy;
+  }
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  long getSnapshotIndex() {
+    return snapshot.position.index();
+  }
+
+  long getLastIndex() {
+    return getSnapshotIndex() + entries.size();
+  }
+
+  /** {@code index} must be in {@code [getSnapshotIndex(), getLastIndex()]}. */
+  LogPosition getPosition(long index) {
+    return index == getSnapshotIndex()
+        ? snapshot.position
+        : new LogPosition(getEntry(index).term, index);
+  }
+
+  LogPosition getLastPosition() {
+    return getPosition(getLastIndex());
+  }
+
+  /** Returns the members after the entry at {@code index}. */
+  Members getMembers(long index) {
+    return index == getSnapshotIndex() ? snapshot.members : getEntry(index).members;
+  }
+
+  Entry getEntry(long index) {
+    return entries.get(toOffset(index));
+  }
+
+  List<Entry> copyEntriesFrom(long index) {
+    return List.copyOf(entries.subList(toOffset(index), entries.size()));
+  }
+
+  /** Returns whether the log has, or has compacted, the entry at {@code position}. */
+  boolean containsPosition(LogPosition position) {
+    return position.index() <= getSnapshotIndex()
+        || (position.index() <= getLastIndex() && getPosition(position.index()).equals(position));
+  }
+
+  /** Stores an entry at {@code index}, and drops a conflicting suffix. */
+  void putEntry(long index, Entry entry) {
+    if (!containsPosition(new LogPosition(entry.term, index))) {
+      entries.subList(toOffset(index), entries.size()).clear();
+      entries.add(entry);
+    }
+  }
+
+  /** Replaces the entries that {@code next} covers, unless the current snapshot is newer. */
+  void putSnapshot(Snapshot next) {
+    if (next.position.index() > getSnapshotIndex()) {
+      int coveredCount =
+          containsPosition(next.position) ? toOffset(next.position.index()) + 1 : entries.size();
+      entries.subList(0, coveredCount).clear();
+      snapshot = next;
+    }
+  }
+
+  private int toOffset(long index) {
+    return (int) (index - getSnapshotIndex() - 1);
+  }
+
+  @Override
+  public String toString() {
+    return "term " + term + " through " + getLastPosition();
+  }
+}

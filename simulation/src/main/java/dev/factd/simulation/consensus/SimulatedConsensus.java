@@ -1,0 +1,129 @@
+package dev.factd.simulation.consensus;
+
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.Members;
+import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All groups of a cluster: their running replicas, their disks, and what they have committed. */
+public final class SimulatedConsensus {
+  public static final int ROOT_GROUP_ID = 0;
+
+  private record Address(int nodeId, int groupId) {}
+
+  private record Group(
+      Members initialMembers, List<RaftLog.Entry> committed, Map<Long, Integer> leadersByTerm) {}
+
+  final Scheduler scheduler;
+  final RaftSettings settings;
+  private final Network network;
+  private final Map<Address, Replica> replicas = new LinkedHashMap<>();
+  private final Map<Integer, Disk> disks = new HashMap<>();
+  private final Map<Integer, Group> groups = new TreeMap<>();
+
+  public SimulatedConsensus(Scheduler scheduler, Network network, RaftSettings settings) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.settings = settings;
+  }
+
+  public ConsensusFactory createFactory(int nodeId, SimulatedProcess process) {
+    return (groupId, knownMembers, preferredLeader, stateMachine, executor) -> {
+      groups.putIfAbsent(groupId, new Group(knownMembers, new ArrayList<>(), new HashMap<>()));
+      RaftLog log = getDisk(nodeId).logs.computeIfAbsent(groupId, id -> new RaftLog(knownMembers));
+      SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
+      Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
+      Replica replica = new Replica(this, nodeId, groupId, knownMembers, log, loop, applier);
+      Address address = new Address(nodeId, groupId);
+      replicas.put(address, replica);
+      process.addCrashListener(() -> replicas.remove(address));
+      replica.start(preferredLeader == nodeId);
+      return replica;
+    };
+  }
+
+  /** Returns the replicas of all running nodes. */
+  public List<Replica> getReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  public @Nullable Replica findReplica(int nodeId, int groupId) {
+    return replicas.get(new Address(nodeId, groupId));
+  }
+
+  public Members getCommittedMembers(int groupId) {
+    Group group = getGroup(groupId);
+    return group.committed.isEmpty() ? group.initialMembers : group.committed.getLast().members();
+  }
+
+  public boolean hasCaughtUpInAllGroups(int nodeId) {
+    return groups.keySet().stream()
+        .filter(groupId -> getCommittedMembers(groupId).voters().contains(nodeId))
+        .map(groupId -> findReplica(nodeId, groupId))
+        .allMatch(replica -> replica != null && replica.hasCaughtUp());
+  }
+
+  public Disk copyDisk(int nodeId) {
+    Disk copy = new Disk();
+    getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyLog()));
+    return copy;
+  }
+
+  /** Replaces the disk of a node that is not running. */
+  public void replaceDisk(int nodeId, Disk disk) {
+    disks.put(nodeId, disk);
+  }
+
+  void sendMessage(int senderId, int receiverId, int groupId, Consumer<Replica> handler) {
+    network.sendMessage(
+        senderId,
+        receiverId,
+        groupId,
+        () -> {
+          Replica receiver = findReplica(receiverId, groupId);
+          if (receiver != null) {
+            receiver.submitTask(() -> handler.accept(receiver));
+          }
+        });
+  }
+
+  void removeReplica(int nodeId, int groupId) {
+    replicas.remove(new Address(nodeId, groupId));
+    getDisk(nodeId).logs.remove(groupId);
+  }
+
+  void checkLeader(int groupId, long term, int nodeId) {
+    Integer other = getGroup(groupId).leadersByTerm.put(term, nodeId);
+    Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+        other == null, () -> "group " + groupId + " has two leaders in term " + term);
+  }
+
+  void checkCommit(int groupId, long index, RaftLog.Entry entry) {
+    List<RaftLog.Entry> committed = getGroup(groupId).committed;
+    if (index > committed.size()) {
+      committed.add(entry);
+    }
+    Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+        committed.get((int) index - 1).equals(entry),
+        () -> "group " + groupId + " committed two entries at index " + index);
+  }
+
+  private Group getGroup(int groupId) {
+    return Objects.requireNonNull(groups.get(groupId));
+  }
+
+  private Disk getDisk(int nodeId) {
+    return disks.computeIfAbsent(nodeId, id -> new Disk());
+  }
+}

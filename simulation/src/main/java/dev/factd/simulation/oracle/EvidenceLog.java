@@ -1,0 +1,242 @@
+package dev.factd.simulation.oracle;
+
+import static dev.factd.simulation.runtime.Invariant.CONDITION_IS_EVALUATED;
+import static dev.factd.simulation.runtime.Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES;
+import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Values;
+import dev.factd.simulation.oracle.History.Interval;
+import dev.factd.simulation.oracle.History.Write;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence log, rebuilt from write responses. The API does not reveal the order of different
+ * clients' writes within one revision, so a record may have several candidate values until a read
+ * selects one. Clients never overlap two changes of one fact or function.
+ */
+final class EvidenceLog {
+  /** All changes of one key in one revision. */
+  private static final class Entry {
+    final List<Write> writes = new ArrayList<>();
+    final Set<Long> candidateValues = new LinkedHashSet<>();
+    Change change = Change.getDefaultInstance();
+  }
+
+  private final History history;
+  private final Map<Key, NavigableMap<Long, Entry>> entries = new HashMap<>();
+
+  /** Builds the log, and checks all evidence reads and conditions against it. */
+  EvidenceLog(History history) {
+    this.history = history;
+    List<Write> newestFirst = new ArrayList<>(history.writes.values());
+    newestFirst.removeIf(write -> write.response == null);
+    newestFirst.sort(
+        (first, second) ->
+            Long.compare(
+                second.request.getId().getSequence(), first.request.getId().getSequence()));
+    newestFirst.forEach(this::addWrite);
+    history.evidenceReads.forEach(this::checkRead);
+    newestFirst.forEach(this::checkConditions);
+  }
+
+  private void addWrite(Write write) {
+    WriteResponse response = Objects.requireNonNull(write.response);
+    if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      return;
+    }
+    for (Change change : write.request.getChangesList()) {
+      Key key = getChangedKey(change);
+      if (key == null || isOvertaken(write, key, response.getRevision())) {
+        continue;
+      }
+      P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+          response.getRevision() > write.start.knownRevision(),
+          () -> "write " + write.request + " began at " + write.start + " but got " + response);
+      Entry entry = getEntries(key).computeIfAbsent(response.getRevision(), unused -> new Entry());
+      entry.writes.add(write);
+      entry.change = change;
+      entry.candidateValues.add(
+          change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT);
+    }
+  }
+
+  /** Returns whether a later write of the same client changed {@code key} by {@code revision}. */
+  private boolean isOvertaken(Write write, Key key, long revision) {
+    long clientId = write.request.getId().getClientId();
+    return getEntries(key).headMap(revision, true).values().stream()
+        .flatMap(entry -> entry.writes.stream())
+        .anyMatch(later -> later.request.getId().getClientId() == clientId);
+  }
+
+  private static @Nullable Key getChangedKey(Change change) {
+    return switch (change.getChangeCase()) {
+      case PUT -> Key.ofEvidence(change.getPut().getKey());
+      case DELETE_EVIDENCE -> Key.ofEvidence(change.getDeleteEvidence());
+      case REDEFINE_FACT -> Key.ofFact(change.getRedefineFact().getKey());
+      case INVALIDATE_FACT -> Key.ofFact(change.getInvalidateFact());
+      case DELETE_FACT -> Key.ofFact(change.getDeleteFact());
+      case SET_FUNCTION_VERSION -> Key.ofFunction(change.getSetFunctionVersion().getFunction());
+      default -> null;
+    };
+  }
+
+  private void checkRead(History.EvidenceRead read) {
+    NavigableMap<Long, Entry> keyEntries = getEntries(Key.ofEvidence(read.key()));
+    RULE_10_RETRY_APPLIES_ONCE.check(
+        read.version() == 0 || keyEntries.containsKey(read.version()),
+        () -> "no write should have created " + read + "; versions: " + keyEntries.keySet());
+    Map.Entry<Long, Entry> newest = keyEntries.floorEntry(read.revision());
+    if (newest != null) {
+      Set<Long> candidates = newest.getValue().candidateValues;
+      P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+          candidates.contains(read.value())
+              && (read.version() == 0 || read.version() == newest.getKey()),
+          () -> read + " should have version " + newest.getKey() + " and one of " + candidates);
+      candidates.retainAll(Set.of(read.value()));
+    }
+  }
+
+  private void checkConditions(Write write) {
+    WriteResponse response = Objects.requireNonNull(write.response);
+    long revision = response.getRevision();
+    boolean isApplied = response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED;
+    for (int index = 0; index < write.request.getConditionsCount(); index++) {
+      Condition condition = write.request.getConditions(index);
+      Key key = Key.ofEvidence(condition.getKey());
+      Set<Long> versions = getCandidateVersions(key, revision - 1);
+      Entry sameRevision = getEntries(key).get(revision);
+      if (sameRevision != null && !sameRevision.writes.equals(List.of(write))) {
+        versions.addAll(List.of(0L, revision));
+      }
+      boolean isConsistent =
+          isApplied
+              ? versions.contains(condition.getVersion())
+              : index != response.getFailedIndex()
+                  || !versions.equals(Set.of(condition.getVersion()));
+      CONDITION_IS_EVALUATED.check(
+          isConsistent, () -> write.request + " got " + response + " at versions " + versions);
+    }
+  }
+
+  /** Returns the values that an evidence record may have at {@code revision}. */
+  Set<Long> getCandidateValues(Key key, long revision) {
+    Map.Entry<Long, Entry> newest = getEntries(key).floorEntry(revision);
+    return newest == null ? Set.of(Values.ABSENT) : newest.getValue().candidateValues;
+  }
+
+  /** Returns the versions that an evidence record may have at {@code revision}; 0 is absent. */
+  Set<Long> getCandidateVersions(Key key, long revision) {
+    Set<Long> versions = new LinkedHashSet<>();
+    for (long value : getCandidateValues(key, revision)) {
+      versions.add(value == Values.ABSENT ? 0L : getEntries(key).floorKey(revision));
+    }
+    return versions;
+  }
+
+  /** Returns the redefinition that applies at {@code revision}, if no delete followed it. */
+  @Nullable Definition findRedefinition(String factKey, long revision) {
+    for (Entry entry :
+        getEntries(Key.ofFact(factKey)).headMap(revision, true).descendingMap().values()) {
+      if (!entry.change.hasInvalidateFact()) {
+        return entry.change.hasRedefineFact() ? entry.change.getRedefineFact() : null;
+      }
+    }
+    return null;
+  }
+
+  int getFunctionVersion(String function, long revision) {
+    Map.Entry<Long, Entry> newest = getEntries(Key.ofFunction(function)).floorEntry(revision);
+    return newest == null ? 1 : newest.getValue().change.getSetFunctionVersion().getVersion();
+  }
+
+  /**
+   * Returns the first revision after {@code revision} that certainly changed one of {@code keys},
+   * or {@link History#NEVER}. A delete of an absent record need not count as a change.
+   */
+  long findFirstChange(Collection<Key> keys, long revision) {
+    long first = History.NEVER;
+    for (Key key : keys) {
+      for (long changeRevision : getEntries(key).tailMap(revision, false).keySet()) {
+        if (!key.isEvidence()
+            || !getCandidateValues(key, changeRevision).contains(Values.ABSENT)
+            || !getCandidateValues(key, changeRevision - 1).contains(Values.ABSENT)) {
+          first = Math.min(first, changeRevision);
+          break;
+        }
+      }
+    }
+    return first;
+  }
+
+  /** Returns the applied writes to any of {@code keys} in {@code (afterRevision, lastRevision]}. */
+  Stream<Write> findWrites(Collection<Key> keys, long afterRevision, long lastRevision) {
+    return keys.stream()
+        .flatMap(key -> getEntries(key).tailMap(afterRevision, false).entrySet().stream())
+        .filter(entry -> entry.getKey() <= lastRevision)
+        .flatMap(entry -> entry.getValue().writes.stream());
+  }
+
+  /** Returns whether a delete of the fact after {@code revision} had begun by {@code timeNanos}. */
+  boolean mayBeDeleted(String factKey, long revision, long timeNanos) {
+    return findIntervals(factKey, revision, Change.ChangeCase.DELETE_FACT).stream()
+        .anyMatch(delete -> delete.startNanos <= timeNanos);
+  }
+
+  /** Returns whether the fact has a definition throughout an interval, in every linearization. */
+  boolean mustExist(String factKey, long startNanos, long endNanos) {
+    List<Interval> deletes = findIntervals(factKey, 0, Change.ChangeCase.DELETE_FACT);
+    deletes.removeIf(delete -> delete.startNanos > endNanos);
+    return findCreations(factKey).stream()
+        .filter(creation -> creation.endNanos <= startNanos)
+        .anyMatch(
+            creation -> deletes.stream().allMatch(delete -> delete.endNanos < creation.startNanos));
+  }
+
+  /** Returns whether the fact has no definition throughout an interval, in every linearization. */
+  boolean mustBeAbsent(String factKey, long startNanos, long endNanos) {
+    List<Interval> deletes = findIntervals(factKey, 0, Change.ChangeCase.DELETE_FACT);
+    deletes.removeIf(delete -> delete.endNanos > startNanos);
+    return findCreations(factKey).stream()
+        .filter(creation -> creation.startNanos <= endNanos)
+        .allMatch(
+            creation -> deletes.stream().anyMatch(delete -> creation.endNanos < delete.startNanos));
+  }
+
+  private List<Interval> findCreations(String factKey) {
+    List<Interval> creations = findIntervals(factKey, 0, Change.ChangeCase.REDEFINE_FACT);
+    creations.addAll(history.defineAttempts.getOrDefault(factKey, List.of()));
+    return creations;
+  }
+
+  private List<Interval> findIntervals(String factKey, long afterRevision, Change.ChangeCase kind) {
+    List<Interval> intervals = new ArrayList<>();
+    for (Entry entry : getEntries(Key.ofFact(factKey)).tailMap(afterRevision, false).values()) {
+      if (entry.change.getChangeCase() == kind) {
+        Write write = entry.writes.getFirst();
+        intervals.add(new Interval(write.start.timeNanos(), write.endNanos));
+      }
+    }
+    return intervals;
+  }
+
+  private NavigableMap<Long, Entry> getEntries(Key key) {
+    return entries.computeIfAbsent(key, unused -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.factd.simulation.oracle;
+
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Notice;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.oracle.Recomputation.Evaluation;
+import java.util.List;
+import java.util.Map;
+
+/** The state that a cluster must reach once all writes have an outcome and no more follow. */
+public final class FinalState {
+  private final History history;
+  private final Catalog catalog;
+  private final EvidenceLog log;
+  private final long timeNanos;
+  private final Recomputation recomputation;
+
+  public FinalState(History history, Catalog catalog) {
+    this.history = history;
+    this.catalog = catalog;
+    this.log = new EvidenceLog(history);
+    this.timeNanos = history.scheduler.getTimeNanos();
+    this.recomputation = new Recomputation(log, catalog, History.NEVER, this::mustExist);
+  }
+
+  /** Returns the facts whose existence the history leaves open. Define them, then ask again. */
+  public List<String> getUndeterminedKeys() {
+    return catalog.getFactKeys().stream()
+        .filter(key -> !mustExist(key) && !log.mustBeAbsent(key, timeNanos, timeNanos))
+        .toList();
+  }
+
+  public FactStatus getExpectedStatus(String key) {
+    return switch (recomputation.evaluateFact(key).state) {
+      case COMPUTED -> FactStatus.FACT_STATUS_VALID;
+      case FAILED -> FactStatus.FACT_STATUS_FAILED;
+      case UNDEFINED -> FactStatus.FACT_STATUS_NOT_FOUND;
+      case PARKED -> FactStatus.FACT_STATUS_STALE;
+      case AMBIGUOUS -> throw new IllegalStateException("an input of " + key + " was never read");
+    };
+  }
+
+  /** Returns the facts whose last notice does not yet announce their final value or deletion. */
+  public List<String> getKeysWithoutFinalNotice() {
+    return catalog.getFactKeys().stream().filter(key -> !hasFinalNotice(key)).toList();
+  }
+
+  private boolean hasFinalNotice(String key) {
+    Evaluation evaluation = recomputation.evaluateFact(key);
+    Map.Entry<Long, Notice> last = history.getNotices(key).lastEntry();
+    return switch (evaluation.state) {
+      case COMPUTED ->
+          last != null
+              && !last.getValue().getIsDeleted()
+              && log.findFirstChange(evaluation.closure, last.getValue().getRevision())
+                  == History.NEVER;
+      case UNDEFINED -> last == null || last.getValue().getIsDeleted();
+      default -> true;
+    };
+  }
+
+  private boolean mustExist(String key) {
+    return log.mustExist(key, timeNanos, timeNanos);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.factd.simulation.oracle;
+
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.FencingToken;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that crossed the API of any node. An operation starts when it reaches a node and ends
+ * when the node emits its answer, which is the strictest interval that a client could observe.
+ */
+public final class History {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** A point in time, with the highest revision that any node had revealed by then. */
+  record Instant(long timeNanos, long knownRevision) {}
+
+  /** All attempts with one WriteId. */
+  static final class Write {
+    final WriteRequest request;
+    final Instant start;
+    long endNanos = NEVER;
+    @Nullable WriteResponse response;
+
+    Write(WriteRequest request, Instant start) {
+      this.request = request;
+      this.start = start;
+    }
+  }
+
+  /** One attempt to create or delete a fact. It may take effect at any time before its end. */
+  static final class Interval {
+    final long startNanos;
+    long endNanos;
+
+    Interval(long startNanos, long endNanos) {
+      this.startNanos = startNanos;
+      this.endNanos = endNanos;
+    }
+  }
+
+  /** An evidence record as a node returned it. {@code revision} is that of the read. */
+  record EvidenceRead(String key, long version, long value, long revision) {}
+
+  /** A fact's value as a node returned it or a worker committed it. */
+  record FactValue(String key, long version, long value) {}
+
+  /** The newest version of a fact that any node had revealed, and the newest that was not VALID. */
+  record KnownVersions(long newest, long newestInvalid) {
+    static final KnownVersions NONE = new KnownVersions(0, 0);
+  }
+
+  record Lookup(
+      int nodeId,
+      String key,
+      Instant start,
+      KnownVersions knownVersions,
+      long endNanos,
+      LookupResult result) {}
+
+  record LeaseId(int shard, FencingToken token) {}
+
+  /** A lease and the fate of its commit. */
+  public static final class Grant {
+    final String key;
+    final long timeNanos;
+    final int functionVersion;
+    final List<Input> inputs;
+    final List<Input> readInputs = new ArrayList<>();
+    final List<Outcome> outcomes = new ArrayList<>();
+    @Nullable String endReason;
+    @Nullable Instant commitArrival;
+    long value;
+    long committedVersion;
+
+    Grant(String key, long timeNanos, int functionVersion, List<Input> inputs) {
+      this.key = key;
+      this.timeNanos = timeNanos;
+      this.functionVersion = functionVersion;
+      this.inputs = new ArrayList<>(inputs);
+    }
+
+    /** Records that the lease is certainly over, unless its commit has already arrived. */
+    void markEnded(String reason) {
+      if (commitArrival == null && endReason == null) {
+        endReason = reason;
+      }
+    }
+  }
+
+  final Scheduler scheduler;
+  final Map<WriteId, Write> writes = new LinkedHashMap<>();
+  final Map<String, List<Interval>> defineAttempts = new HashMap<>();
+  final List<EvidenceRead> evidenceReads = new ArrayList<>();
+  final List<FactValue> factValues = new ArrayList<>();
+  final List<Lookup> lookups = new ArrayList<>();
+  final List<ExplainResponse> explanations = new ArrayList<>();
+  final Map<LeaseId, Grant> grants = new LinkedHashMap<>();
+  final Map<String, LeaseId> newestLeaseIds = new HashMap<>();
+  final Map<String, NavigableMap<Long, Notice>> notices = new LinkedHashMap<>();
+  private final Map<String, KnownVersions> knownVersions = new HashMap<>();
+  private long knownRevision;
+
+  public History(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public long getKnownRevision() {
+    return knownRevision;
+  }
+
+  /** Returns the fact key of every lease so far, in the order of the grants. */
+  public List<String> getLeasedKeys() {
+    return grants.values().stream().map(grant -> grant.key).toList();
+  }
+
+  /** Returns the notices of a fact by version. */
+  public NavigableMap<Long, Notice> getNotices(String key) {
+    return notices.computeIfAbsent(key, unused -> new TreeMap<>());
+  }
+
+  public List<Notice> getAllNotices() {
+    return notices.values().stream().flatMap(versions -> versions.values().stream()).toList();
+  }
+
+  Instant getInstant() {
+    return new Instant(scheduler.getTimeNanos(), knownRevision);
+  }
+
+  KnownVersions getKnownVersions(String key) {
+    return knownVersions.getOrDefault(key, KnownVersions.NONE);
+  }
+
+  void recordRevision(long revision) {
+    knownRevision = Math.max(knownRevision, revision);
+  }
+
+  void recordVersion(String key, long version, FactStatus status) {
+    KnownVersions known = getKnownVersions(key);
+    long invalidVersion = status == FactStatus.FACT_STATUS_VALID ? 0 : version;
+    knownVersions.put(
+        key,
+        new KnownVersions(
+            Math.max(known.newest, version), Math.max(known.newestInvalid, invalidVersion)));
+  }
+
+  /** Reports a violation from the scheduler, because a node's future would swallow a throw. */
+  void checkInvariant(Invariant invariant, boolean condition, Supplier<String> detail) {
+    if (!condition) {
+      Invariant.Violation violation = invariant.createViolation(detail.get());
+      scheduler.schedule(
+          0,
+          () -> {
+            throw violation;
+          });
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package dev.factd.simulation.oracle;
+
+import static dev.factd.simulation.runtime.Invariant.EXPLAIN_MATCHES_COMMIT;
+import static dev.factd.simulation.runtime.Invariant.P2_VALID_IS_CURRENT;
+import static dev.factd.simulation.runtime.Invariant.P3_COMMIT_HOLDS_LEASE;
+import static dev.factd.simulation.runtime.Invariant.P3_COMMIT_USES_CURRENT_EVIDENCE;
+import static dev.factd.simulation.runtime.Invariant.P3_NO_LATE_COMMIT;
+import static dev.factd.simulation.runtime.Invariant.P3_ONE_COMMIT_PER_VERSION_SET;
+import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
+import static dev.factd.simulation.runtime.Invariant.P4_REREAD_IS_MONOTONIC;
+import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
+import static dev.factd.simulation.runtime.Invariant.STATUS_IS_JUSTIFIED;
+
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.VersionedKey;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.oracle.History.Grant;
+import dev.factd.simulation.oracle.History.Lookup;
+import dev.factd.simulation.oracle.Recomputation.Evaluation;
+import dev.factd.simulation.oracle.Recomputation.State;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Checks a complete history against full recomputation. Every write must have an outcome, and a
+ * subscription without a prefix must have received every notice.
+ */
+public final class HistoryChecker {
+  /** How much of a history the oracle checked. */
+  public record Coverage(long commitCount, long ambiguousCommitCount, long lookupCount) {}
+
+  /**
+   * A notice with its recomputation.
+   *
+   * @param staleRevision the first revision at which the commit is certainly not current
+   */
+  private record Commit(Notice notice, Evaluation evaluation, long staleRevision) {
+    boolean isComputed() {
+      return !notice.getIsDeleted() && evaluation.state == State.COMPUTED;
+    }
+
+    boolean mayBeCurrentAt(long revision) {
+      return revision < staleRevision;
+    }
+  }
+
+  private static final Set<Outcome> INDEFINITE_OUTCOMES =
+      Set.of(Outcome.OUTCOME_ACCEPTED, Outcome.OUTCOME_UNKNOWN, Outcome.OUTCOME_NOT_LEADER);
+
+  private final History history;
+  private final Catalog catalog;
+  private final EvidenceLog log;
+  private final Map<Long, Recomputation> recomputations = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Commit>> commits = new LinkedHashMap<>();
+
+  private HistoryChecker(History history, Catalog catalog) {
+    this.history = history;
+    this.catalog = catalog;
+    this.log = new EvidenceLog(history);
+  }
+
+  public static Coverage checkHistory(History history, Catalog catalog) {
+    HistoryChecker checker = new HistoryChecker(history, catalog);
+    history.getAllNotices().forEach(checker::addCommit);
+    history.lookups.forEach(checker::checkLookup);
+    history.factValues.forEach(checker::checkValue);
+    history.grants.values().forEach(checker::checkWorkerCommit);
+    history.explanations.forEach(checker::checkExplanation);
+    List<Commit> all =
+        checker.commits.values().stream().flatMap(versions -> versions.values().stream()).toList();
+    long ambiguousCount =
+        all.stream().filter(commit -> commit.evaluation.state == State.AMBIGUOUS).count();
+    return new Coverage(all.size(), ambiguousCount, history.lookups.size());
+  }
+
+  private void addCommit(Notice notice) {
+    Evaluation evaluation =
+        recomputations
+            .computeIfAbsent(
+                notice.getRevision(),
+                revision -> new Recomputation(log, catalog, revision, key -> true))
+            .evaluateFact(notice.getKey());
+    Commit commit =
+        new Commit(
+            notice,
+            evaluation,
+            notice.getIsDeleted()
+                ? History.NEVER
+                : log.findFirstChange(evaluation.closure, notice.getRevision()));
+    NavigableMap<Long, Commit> versions = getCommits(notice.getKey());
+    Map.Entry<Long, Commit> previousEntry = versions.lastEntry();
+    versions.put(notice.getVersion(), commit);
+    if (notice.getIsDeleted()) {
+      return;
+    }
+    P3_COMMIT_USES_CURRENT_EVIDENCE.check(
+        evaluation.state != State.FAILED, () -> "recomputation fails for the commit " + notice);
+    if (previousEntry == null || !previousEntry.getValue().isComputed()) {
+      return;
+    }
+    Commit previous = previousEntry.getValue();
+    P3_ONE_COMMIT_PER_VERSION_SET.check(
+        log.findWrites(
+                previous.evaluation.closure, previous.notice.getRevision(), notice.getRevision())
+            .findAny()
+            .isPresent(),
+        () -> "no input changed between the commits " + previous.notice + " and " + notice);
+    P4_NOTICE_IS_DELIVERED.check(
+        !notice.getIsUnchanged()
+            || !commit.isComputed()
+            || previous.evaluation.value == evaluation.value,
+        () -> "is_unchanged is set although the value changed: " + notice);
+  }
+
+  private void checkLookup(Lookup lookup) {
+    String key = lookup.key();
+    long version = lookup.result().getVersion();
+    long startNanos = lookup.start().timeNanos();
+    long knownRevision = lookup.start().knownRevision();
+    if (lookup.result().getStatus() == FactStatus.FACT_STATUS_VALID) {
+      Commit commit = getCommit(key, version);
+      P2_VALID_IS_CURRENT.check(
+          commit.mayBeCurrentAt(knownRevision), () -> lookup + " returned " + commit);
+      STATUS_IS_JUSTIFIED.check(
+          version > lookup.knownVersions().newestInvalid(),
+          () -> "a version is VALID again: " + lookup);
+    } else if (version != 0) {
+      Commit commit = getCommit(key, version);
+      STATUS_IS_JUSTIFIED.check(
+          !commit.isComputed()
+              || log.findWrites(
+                      commit.evaluation.closure, commit.notice.getRevision(), History.NEVER)
+                  .anyMatch(write -> write.start.timeNanos() <= lookup.endNanos()),
+          () -> "no write made " + commit + " stale before " + lookup);
+    }
+    STATUS_IS_JUSTIFIED.check(
+        lookup.result().getStatus() == FactStatus.FACT_STATUS_NOT_FOUND
+            ? !log.mustExist(key, startNanos, lookup.endNanos())
+            : !log.mustBeAbsent(key, startNanos, lookup.endNanos()),
+        () -> "the status contradicts the fact's definitions and deletes: " + lookup);
+    for (Commit newer : getCommits(key).tailMap(version, false).values()) {
+      boolean isHiddenByDelete =
+          version == 0
+              && (newer.notice.getIsDeleted()
+                  || log.mayBeDeleted(key, newer.notice.getRevision(), lookup.endNanos()));
+      if (!isHiddenByDelete) {
+        P4_REREAD_IS_MONOTONIC.check(
+            newer.notice.getVersion() > lookup.knownVersions().newest(),
+            () -> lookup + " missed " + newer);
+        P3_NO_LATE_COMMIT.check(
+            newer.mayBeCurrentAt(knownRevision), () -> newer + " appeared after " + lookup);
+      }
+    }
+  }
+
+  private void checkValue(History.FactValue value) {
+    Commit commit = getCommit(value.key(), value.version());
+    P3_COMMIT_USES_CURRENT_EVIDENCE.check(
+        commit.evaluation.state == State.AMBIGUOUS || commit.evaluation.value == value.value(),
+        () -> value + " differs from the recomputation " + commit);
+  }
+
+  private void checkWorkerCommit(Grant grant) {
+    if (grant.committedVersion == 0 || grant.commitArrival == null) {
+      return;
+    }
+    Commit commit = getCommit(grant.key, grant.committedVersion);
+    History.Instant arrival = grant.commitArrival;
+    P3_COMMIT_USES_CURRENT_EVIDENCE.check(
+        commit.mayBeCurrentAt(arrival.knownRevision()),
+        () -> commit + " was accepted although it arrived at " + arrival);
+    P3_COMMIT_USES_CURRENT_EVIDENCE.check(
+        grant.functionVersion == commit.evaluation.functionVersion,
+        () -> commit + " came from function version " + grant.functionVersion);
+    for (Input input : grant.readInputs) {
+      P3_COMMIT_USES_CURRENT_EVIDENCE.check(
+          isCurrent(new Key(input.getKind(), input.getKey()), input.getVersion(), commit),
+          () -> commit + " read the superseded input " + input);
+    }
+    RULE_10_RETRY_APPLIES_ONCE.check(
+        INDEFINITE_OUTCOMES.containsAll(grant.outcomes),
+        () -> "the attempts of " + commit + " got " + grant.outcomes);
+  }
+
+  private void checkExplanation(ExplainResponse explanation) {
+    if (explanation.getVersion() == 0) {
+      return;
+    }
+    Commit commit = getCommit(explanation.getDefinition().getKey(), explanation.getVersion());
+    Grant grant =
+        history.grants.get(new History.LeaseId(explanation.getShard(), explanation.getToken()));
+    P3_COMMIT_HOLDS_LEASE.check(
+        grant == null
+            || (grant.commitArrival != null
+                && grant.endReason == null
+                && INDEFINITE_OUTCOMES.containsAll(grant.outcomes)),
+        () -> "a lease that ended or was rejected has committed: " + explanation);
+    if (!commit.isComputed()) {
+      return;
+    }
+    Set<Key> directInputs =
+        explanation.getDirectInputsList().stream()
+            .map(input -> new Key(input.getKind(), input.getKey()))
+            .collect(Collectors.toSet());
+    EXPLAIN_MATCHES_COMMIT.check(
+        directInputs.equals(commit.evaluation.directInputs)
+            && explanation.getValidatedRevision() == commit.notice.getRevision()
+            && explanation.getTransitiveEvidenceCount()
+                == commit.evaluation.closure.stream().filter(Key::isEvidence).count(),
+        () -> explanation + " should have the closure " + commit.evaluation.closure);
+    for (List<VersionedKey> inputs :
+        List.of(explanation.getDirectInputsList(), explanation.getTransitiveEvidenceList())) {
+      for (VersionedKey input : inputs) {
+        Key key = new Key(input.getKind(), input.getKey());
+        EXPLAIN_MATCHES_COMMIT.check(
+            input.getKey().startsWith("#")
+                || (commit.evaluation.closure.contains(key)
+                    && isCurrent(key, input.getVersion(), commit)),
+            () -> commit + " did not depend on " + input);
+      }
+    }
+  }
+
+  /** Returns whether an input's version may be current at the revision of {@code reader}. */
+  private boolean isCurrent(Key input, long version, Commit reader) {
+    long revision = reader.notice.getRevision();
+    return input.isEvidence()
+        ? log.getCandidateVersions(input, revision).contains(version)
+        : getCommit(input.name(), version).mayBeCurrentAt(revision);
+  }
+
+  private Commit getCommit(String key, long version) {
+    Commit commit = getCommits(key).get(version);
+    if (commit == null || commit.notice.getIsDeleted()) {
+      throw P4_NOTICE_IS_DELIVERED.createViolation(
+          "version " + version + " of " + key + " was returned, but has no notice");
+    }
+    return commit;
+  }
+
+  private NavigableMap<Long, Commit> getCommits(String key) {
+    return commits.computeIfAbsent(key, unused -> new TreeMap<>());
+  }
+}

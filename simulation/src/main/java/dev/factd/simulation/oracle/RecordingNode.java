@@ -1,0 +1,365 @@
+package dev.factd.simulation.oracle;
+
+import static dev.factd.simulation.runtime.Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES;
+import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
+import static dev.factd.simulation.runtime.Invariant.P5_MINORITY_REFUSES;
+import static dev.factd.simulation.runtime.Invariant.P6_RECOVERING_NODE_REFUSES;
+import static dev.factd.simulation.runtime.Invariant.REQUEST_IS_ANSWERED;
+import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Session;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ScanEvidenceRequest;
+import dev.factd.protocol.ScanEvidenceResponse;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.model.Values;
+import dev.factd.simulation.oracle.History.Instant;
+import dev.factd.simulation.oracle.History.KnownVersions;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Records the calls to one node, and checks the invariants that need no recomputation. */
+public final class RecordingNode implements NodeApi {
+  private static final long ANSWER_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
+
+  private final NodeApi node;
+  private final NodeProbe probe;
+  private final History history;
+  private final Scheduler scheduler;
+
+  public RecordingNode(NodeApi node, NodeProbe probe, History history) {
+    this.node = node;
+    this.probe = probe;
+    this.history = history;
+    this.scheduler = history.scheduler;
+  }
+
+  @Override
+  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+    Instant start = history.getInstant();
+    History.Write write =
+        history.writes.computeIfAbsent(request.getId(), id -> new History.Write(request, start));
+    return observeCall(request, node.write(request), response -> recordWrite(write, response));
+  }
+
+  private void recordWrite(History.Write write, WriteResponse response) {
+    if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
+      return;
+    }
+    WriteResponse first = write.response;
+    if (first == null) {
+      write.response = response;
+      write.endNanos = scheduler.getTimeNanos();
+    } else {
+      history.checkInvariant(
+          RULE_10_RETRY_APPLIES_ONCE,
+          first.getOutcome() == response.getOutcome()
+              && first.getRevision() == response.getRevision(),
+          () -> "write " + write.request + " got " + first + " and then " + response);
+    }
+    history.recordRevision(response.getRevision());
+    // A node that only receives can rightly report a write that a retry sent through another node.
+    history.checkInvariant(
+        P5_MINORITY_REFUSES,
+        !probe.isUnreachableSince(write.start.timeNanos()),
+        () -> "node " + probe.getNodeId() + " acknowledged " + write.request + " in a minority");
+  }
+
+  @Override
+  public CompletableFuture<GetResponse> getEvidence(GetRequest request) {
+    Instant start = history.getInstant();
+    return observeCall(request, node.getEvidence(request), response -> recordGet(start, response));
+  }
+
+  private void recordGet(Instant start, GetResponse response) {
+    history.checkInvariant(
+        P1_ACKNOWLEDGED_WRITE_SURVIVES,
+        response.getRevision() >= start.knownRevision(),
+        () -> "a get that began at " + start + " returned revision " + response.getRevision());
+    checkMajorityWasReachable(start, "returned evidence");
+    history.recordRevision(response.getRevision());
+    for (EvidenceRecord record : response.getRecordsList()) {
+      long value = Values.decodeRecord(record.getVersion(), record.getValue());
+      history.evidenceReads.add(
+          new History.EvidenceRead(
+              record.getKey(), record.getVersion(), value, response.getRevision()));
+    }
+  }
+
+  @Override
+  public CompletableFuture<DefineResponse> define(DefineRequest request) {
+    History.Interval attempt = new History.Interval(scheduler.getTimeNanos(), History.NEVER);
+    for (Definition definition : request.getDefinitionsList()) {
+      history
+          .defineAttempts
+          .computeIfAbsent(definition.getKey(), key -> new ArrayList<>())
+          .add(attempt);
+    }
+    return observeCall(
+        request, node.define(request), response -> attempt.endNanos = scheduler.getTimeNanos());
+  }
+
+  @Override
+  public void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
+    Instant start = history.getInstant();
+    List<KnownVersions> known =
+        request.getKeysList().stream().map(history::getKnownVersions).toList();
+    BitSet answeredIndexes = new BitSet();
+    traceMessage("receives", request);
+    requireAnswer(request, () -> answeredIndexes.cardinality() == request.getKeysCount());
+    node.lookup(
+        request,
+        executor,
+        response -> {
+          traceMessage("sends", response);
+          for (LookupResult result : response.getResultsList()) {
+            int index = (int) (result.getId() - request.getFirstId());
+            history.checkInvariant(
+                REQUEST_IS_ANSWERED,
+                !answeredIndexes.get(index),
+                () -> "second result " + result + " for " + request);
+            answeredIndexes.set(index);
+            recordLookup(request.getKeys(index), start, known.get(index), result);
+            recordValue(request.getKeys(index), result);
+          }
+          sink.accept(response);
+        });
+  }
+
+  private void recordLookup(String key, Instant start, KnownVersions known, LookupResult result) {
+    if (result.getStatus() == FactStatus.FACT_STATUS_REFUSED) {
+      return;
+    }
+    if (result.getStatus() == FactStatus.FACT_STATUS_VALID) {
+      checkMajorityWasReachable(start, "returned VALID for " + key);
+      history.checkInvariant(
+          P6_RECOVERING_NODE_REFUSES,
+          probe.hasCaughtUp(),
+          () -> "node " + probe.getNodeId() + " returned VALID for " + key + " while recovering");
+    }
+    history.lookups.add(
+        new History.Lookup(probe.getNodeId(), key, start, known, scheduler.getTimeNanos(), result));
+    history.recordVersion(key, result.getVersion(), result.getStatus());
+  }
+
+  private void recordValue(String key, LookupResult result) {
+    if (result.getStatus() == FactStatus.FACT_STATUS_VALID || result.hasStaleValue()) {
+      long value =
+          Values.decodeValue(result.hasStaleValue() ? result.getStaleValue() : result.getValue());
+      history.factValues.add(new History.FactValue(key, result.getVersion(), value));
+    }
+  }
+
+  @Override
+  public CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
+    Instant start = history.getInstant();
+    KnownVersions known = history.getKnownVersions(request.getKey());
+    return observeCall(
+        request,
+        node.explain(request),
+        response -> {
+          LookupResult.Builder result = LookupResult.newBuilder();
+          result.setStatus(response.getStatus()).setVersion(response.getVersion());
+          recordLookup(request.getKey(), start, known, result.build());
+          history.explanations.add(response);
+        });
+  }
+
+  @Override
+  public CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request) {
+    Instant start = history.getInstant();
+    return observeCall(
+        request,
+        node.scanFacts(request),
+        response -> {
+          for (ScannedFact fact : response.getFactsList()) {
+            String key = fact.getDefinition().getKey();
+            recordLookup(key, start, KnownVersions.NONE, fact.getResult());
+            recordValue(key, fact.getResult());
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
+    return observeCall(
+        request,
+        node.scanEvidence(request),
+        response -> {
+          for (EvidenceRecord record : response.getRecordsList()) {
+            long version = record.getVersion();
+            long value = Values.decodeValue(record.getValue());
+            history.recordRevision(version);
+            history.evidenceReads.add(
+                new History.EvidenceRead(record.getKey(), version, value, version));
+          }
+        });
+  }
+
+  @Override
+  public Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink) {
+    WorkRecorder recorder = new WorkRecorder(probe, history);
+    return observeSession(
+        node.openWorkSession(observeSink(sink, recorder::recordResponse)), recorder::recordRequest);
+  }
+
+  @Override
+  public Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink) {
+    return observeSession(
+        node.openConsumeSession(observeSink(sink, this::recordNotices)), request -> {});
+  }
+
+  private void recordNotices(ConsumeResponse response) {
+    for (NoticeBatch batch : response.getBatchesList()) {
+      long previousVersion = 0;
+      for (Notice notice : batch.getNoticesList()) {
+        Notice earlier = history.getNotices(notice.getKey()).put(notice.getVersion(), notice);
+        history.checkInvariant(
+            P4_NOTICE_IS_DELIVERED,
+            earlier == null || earlier.equals(notice),
+            () -> "one version has the notices " + earlier + " and " + notice);
+        history.checkInvariant(
+            P4_NOTICE_IS_DELIVERED,
+            previousVersion < notice.getVersion() && notice.getVersion() <= batch.getLastVersion(),
+            () -> "notices are not in version order: " + batch);
+        previousVersion = notice.getVersion();
+        history.recordRevision(notice.getRevision());
+        history.recordVersion(notice.getKey(), notice.getVersion(), FactStatus.FACT_STATUS_VALID);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request) {
+    return observeCall(request, node.subscribe(request), response -> {});
+  }
+
+  @Override
+  public CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request) {
+    return observeCall(request, node.unsubscribe(request), response -> {});
+  }
+
+  @Override
+  public CompletableFuture<Topology> getTopology() {
+    return node.getTopology();
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getStatus() {
+    return node.getStatus();
+  }
+
+  @Override
+  public void receiveMessage(int senderId, PeerMessage message) {
+    node.receiveMessage(senderId, message);
+  }
+
+  private void checkMajorityWasReachable(Instant start, String action) {
+    history.checkInvariant(
+        P5_MINORITY_REFUSES,
+        !probe.isInMinoritySince(start.timeNanos()),
+        () -> "node " + probe.getNodeId() + " " + action + " in a minority since " + start);
+  }
+
+  private <R> CompletableFuture<R> observeCall(
+      Object request, CompletableFuture<R> future, Consumer<R> recorder) {
+    traceMessage("receives", request);
+    requireAnswer(request, future::isDone);
+    return future.whenComplete(
+        (response, error) -> {
+          if (error == null) {
+            traceMessage("sends", response);
+            recorder.accept(response);
+          } else {
+            traceMessage("fails with " + error + ":", request);
+          }
+        });
+  }
+
+  private void requireAnswer(Object request, BooleanSupplier isAnswered) {
+    scheduler.schedule(
+        ANSWER_TIMEOUT_NANOS,
+        () ->
+            REQUEST_IS_ANSWERED.check(
+                isAnswered.getAsBoolean() || !probe.getProcess().isRunning(),
+                () -> "node " + probe.getNodeId() + " did not answer " + request));
+  }
+
+  private <T> Session<T> observeSession(Session<T> session, Consumer<T> recorder) {
+    return new Session<>() {
+      @Override
+      public void receiveRequest(T request) {
+        traceMessage("receives", request);
+        recorder.accept(request);
+        session.receiveRequest(request);
+      }
+
+      @Override
+      public void close() {
+        scheduler.trace(() -> "node " + probe.getNodeId() + " loses a stream");
+        session.close();
+      }
+    };
+  }
+
+  private <R> Session.Sink<R> observeSink(Session.Sink<R> sink, Consumer<R> recorder) {
+    return new Session.Sink<>() {
+      @Override
+      public void sendResponse(R response) {
+        traceMessage("sends", response);
+        recorder.accept(response);
+        sink.sendResponse(response);
+      }
+
+      @Override
+      public void fail(RequestException error) {
+        traceMessage("ends a stream with", error.getDetail());
+        sink.fail(error);
+      }
+    };
+  }
+
+  private void traceMessage(String action, Object message) {
+    scheduler.trace(
+        () ->
+            "node %d %s %s %s"
+                .formatted(probe.getNodeId(), action, message.getClass().getSimpleName(), message));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.factd.simulation.runtime;
+
+import java.util.function.Supplier;
+
+/** The properties that a simulation checks. Each prefix names a promise or a design rule. */
+public enum Invariant {
+  /** A read reflects every acknowledged write, and no committed log entry is ever replaced. */
+  P1_ACKNOWLEDGED_WRITE_SURVIVES,
+  /** A VALID version is current at every revision that any client knew when the lookup began. */
+  P2_VALID_IS_CURRENT,
+  /** A committed value equals its full recomputation, and its inputs were current. */
+  P3_COMMIT_USES_CURRENT_EVIDENCE,
+  /** A lease that had expired or been superseded before its result arrived commits nothing. */
+  P3_COMMIT_HOLDS_LEASE,
+  /** Between two commits of a fact, its closure changed. */
+  P3_ONE_COMMIT_PER_VERSION_SET,
+  /** An outdated commit does not appear after a lookup that saw the older version. */
+  P3_NO_LATE_COMMIT,
+  /** Every commit has a notice, and every matching subscription receives it. */
+  P4_NOTICE_IS_DELIVERED,
+  /** A lookup returns at least the newest version that any client knew when it began. */
+  P4_REREAD_IS_MONOTONIC,
+  /** A node that cannot reach a majority of root voters serves no write, lease or VALID result. */
+  P5_MINORITY_REFUSES,
+  /** A restarted node returns no VALID result before its root replica has caught up. */
+  P6_RECOVERING_NODE_REFUSES,
+  /** A retried write has one outcome, is applied once, and is never applied over a later write. */
+  RULE_10_RETRY_APPLIES_ONCE,
+  /** A compare-and-set is applied if and only if its condition holds. */
+  CONDITION_IS_EVALUATED,
+  /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
+  STATUS_IS_JUSTIFIED,
+  /** Explain returns the inputs and the transitive evidence of the full recomputation. */
+  EXPLAIN_MATCHES_COMMIT,
+  /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */
+  REQUEST_IS_ANSWERED,
+  /** After faults stop, every fact reaches its recomputed state and all backlogs drain. */
+  CLUSTER_CONVERGES;
+
+  /** Throws {@link Violation} unless {@code condition} holds. */
+  public void check(boolean condition, Supplier<String> detail) {
+    if (!condition) {
+      throw createViolation(detail.get());
+    }
+  }
+
+  public Violation createViolation(String detail) {
+    return new Violation(this + ": " + detail.replaceAll("\\s+", " "));
+  }
+
+  /** An invariant does not hold. The message starts with its name. */
+  public static final class Violation extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    private Violation(String message) {
+      super(message);
+    }
+  }
+}

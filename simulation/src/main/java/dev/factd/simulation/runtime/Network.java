@@ -1,0 +1,100 @@
+package dev.factd.simulation.runtime;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Carries messages between nodes, with delay, loss, duplication, reordering and partitions. */
+public final class Network {
+  /** The channel of core's peer messages. The channel of a consensus message is its group id. */
+  public static final int PEER_CHANNEL = -1;
+
+  /** Selects messages. */
+  public interface Filter {
+    Filter NONE = (senderId, receiverId, channel) -> false;
+
+    boolean matches(int senderId, int receiverId, int channel);
+  }
+
+  /** The probabilities of faults for each message, and the mean of its normal delay. */
+  public record Quality(
+      long meanDelayNanos,
+      double lossProbability,
+      double duplicationProbability,
+      double longDelayProbability) {
+    public static final Quality RELIABLE = new Quality(300 * MICROSECOND, 0, 0, 0);
+  }
+
+  private final Scheduler scheduler;
+  private final List<Runnable> heldMessages = new ArrayList<>();
+  private Quality quality = Quality.RELIABLE;
+  private Filter dropFilter = Filter.NONE;
+  private Filter holdFilter = Filter.NONE;
+  private long dropFilterTimeNanos;
+
+  public Network(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public Quality getQuality() {
+    return quality;
+  }
+
+  public void setQuality(Quality quality) {
+    this.quality = quality;
+  }
+
+  /** Drops matching messages, also those in flight. Replaces the previous filter. */
+  public void dropMessages(Filter filter) {
+    dropFilter = filter;
+    dropFilterTimeNanos = scheduler.getTimeNanos();
+  }
+
+  /** Holds matching messages until {@link #releaseMessages}. Replaces the previous filter. */
+  public void holdMessages(Filter filter) {
+    holdFilter = filter;
+  }
+
+  /** Sends the held messages, and holds no more. */
+  public void releaseMessages() {
+    holdFilter = Filter.NONE;
+    List<Runnable> released = List.copyOf(heldMessages);
+    heldMessages.clear();
+    released.forEach(Runnable::run);
+  }
+
+  /** Returns whether every peer message in one direction was dropped since a scheduler time. */
+  public boolean isLinkDownSince(int senderId, int receiverId, long timeNanos) {
+    return dropFilterTimeNanos < timeNanos
+        && dropFilter.matches(senderId, receiverId, PEER_CHANNEL);
+  }
+
+  public long drawDelayNanos() {
+    return scheduler.drawBoolean(quality.longDelayProbability)
+        ? scheduler.drawLogUniform(5 * MILLISECOND, 2_000 * MILLISECOND)
+        : 20 * MICROSECOND + scheduler.drawExponential(quality.meanDelayNanos);
+  }
+
+  /** Runs {@code delivery} zero or more times. */
+  public void sendMessage(int senderId, int receiverId, int channel, Runnable delivery) {
+    if (holdFilter.matches(senderId, receiverId, channel)) {
+      heldMessages.add(() -> sendMessage(senderId, receiverId, channel, delivery));
+      return;
+    }
+    if (dropFilter.matches(senderId, receiverId, channel)
+        || scheduler.drawBoolean(quality.lossProbability)) {
+      return;
+    }
+    do {
+      scheduler.schedule(
+          drawDelayNanos(),
+          () -> {
+            if (!dropFilter.matches(senderId, receiverId, channel)) {
+              delivery.run();
+            }
+          });
+    } while (scheduler.drawBoolean(quality.duplicationProbability));
+  }
+}

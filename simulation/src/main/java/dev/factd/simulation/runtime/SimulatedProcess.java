@@ -1,0 +1,137 @@
+package dev.factd.simulation.runtime;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+
+import dev.factd.core.api.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of a node, from its start to its crash: a monotonic clock and interleaved loops. */
+public final class SimulatedProcess {
+  private final Scheduler scheduler;
+  private final String name;
+  private final List<Loop> loops = new ArrayList<>();
+  private final List<Runnable> crashListeners = new ArrayList<>();
+  private final double clockRate;
+  private long clockOffsetNanos;
+  private long disturbedUntilNanos = -1;
+  private double stepPauseProbability;
+  private boolean isRunning = true;
+
+  /** The clock has a random origin, and its rate is within {@code maxClockDrift} of 1. */
+  public SimulatedProcess(Scheduler scheduler, String name, double maxClockDrift) {
+    this.scheduler = scheduler;
+    this.name = name;
+    this.clockRate = 1 + maxClockDrift * scheduler.getRandom().nextDouble(-1, 1);
+    this.clockOffsetNanos = scheduler.getRandom().nextLong(Long.MIN_VALUE / 4, Long.MAX_VALUE / 4);
+  }
+
+  public Loop createLoop(String loopName) {
+    Loop loop = new Loop(name + " " + loopName);
+    loops.add(loop);
+    return loop;
+  }
+
+  public List<Loop> getLoops() {
+    return loops;
+  }
+
+  public long getNanoTime() {
+    return clockOffsetNanos + (long) ((double) scheduler.getTimeNanos() * clockRate);
+  }
+
+  /** Returns a scheduler duration in which this clock advances at least {@code durationNanos}. */
+  public long toSchedulerNanos(long durationNanos) {
+    return (long) ((double) durationNanos / clockRate) + 2;
+  }
+
+  /** Makes the clock jump forward. Timers that are already set fire late by this clock. */
+  public void advanceClock(long durationNanos) {
+    clockOffsetNanos += durationNanos;
+    disturbedUntilNanos = Math.max(disturbedUntilNanos, scheduler.getTimeNanos());
+  }
+
+  /** Sets the probability that a loop pauses after a task. */
+  public void setStepPauseProbability(double probability) {
+    stepPauseProbability = probability;
+  }
+
+  public void pause(long durationNanos) {
+    loops.forEach(loop -> loop.pause(durationNanos));
+  }
+
+  /** Returns whether no loop was paused and the clock did not jump since a scheduler time. */
+  public boolean isUndisturbedSince(long timeNanos) {
+    return disturbedUntilNanos < timeNanos;
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  public void addCrashListener(Runnable listener) {
+    crashListeners.add(listener);
+  }
+
+  /** Discards all queued tasks and timers. */
+  public void crash() {
+    isRunning = false;
+    crashListeners.forEach(Runnable::run);
+  }
+
+  /** An event loop that runs each task after a random delay, so that loops interleave freely. */
+  public final class Loop implements EventLoop {
+    private final String loopName;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final Runnable step = this::runNextTask;
+    private long pausedUntilNanos;
+    private boolean isStepScheduled;
+
+    private Loop(String loopName) {
+      this.loopName = loopName;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      scheduleStep();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      scheduler.schedule(toSchedulerNanos(delayNanos), () -> execute(task));
+    }
+
+    @Override
+    public long getNanoTime() {
+      return SimulatedProcess.this.getNanoTime();
+    }
+
+    public void pause(long durationNanos) {
+      scheduler.trace(() -> loopName + " pauses for " + durationNanos / MILLISECOND + " ms");
+      pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getTimeNanos() + durationNanos);
+      disturbedUntilNanos = Math.max(disturbedUntilNanos, pausedUntilNanos);
+    }
+
+    private void scheduleStep() {
+      if (isRunning && !isStepScheduled && !tasks.isEmpty()) {
+        isStepScheduled = true;
+        long pauseNanos = Math.max(0, pausedUntilNanos - scheduler.getTimeNanos());
+        scheduler.schedule(pauseNanos + scheduler.drawExponential(20 * MICROSECOND), step);
+      }
+    }
+
+    private void runNextTask() {
+      if (isRunning && pausedUntilNanos <= scheduler.getTimeNanos()) {
+        tasks.remove().run();
+        if (scheduler.drawBoolean(stepPauseProbability)) {
+          pause(scheduler.drawLogUniform(200 * MICROSECOND, 400 * MILLISECOND));
+        }
+      }
+      isStepScheduled = false;
+      scheduleStep();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.factd.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.simulation.runtime.Scheduler.TraceLevel;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  @Test
+  void fixedSeedsKeepEveryInvariant() {
+    List<Simulation.Summary> summaries =
+        LongStream.rangeClosed(1, 150)
+            .mapToObj(seed -> Simulation.runSeed(seed, TraceLevel.NONE))
+            .toList();
+
+    // The seeds must give the oracle something to check.
+    long commitCount = summaries.stream().mapToLong(run -> run.coverage().commitCount()).sum();
+    assertThat(commitCount).isGreaterThan(5_000);
+    assertThat(summaries.stream().mapToLong(run -> run.coverage().ambiguousCommitCount()).sum())
+        .isLessThan(commitCount / 100);
+    assertThat(summaries.stream().mapToLong(run -> run.coverage().lookupCount()).sum())
+        .isGreaterThan(10_000);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::faultCount).sum())
+        .isGreaterThan(1_000);
+  }
+
+  @Test
+  void seedRepeatsExactly() {
+    for (long seed = 1; seed <= 15; seed++) {
+      assertThat(Simulation.runSeed(seed, TraceLevel.NONE))
+          .isEqualTo(Simulation.runSeed(seed, TraceLevel.NONE));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Values;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes at 50 a second must not starve a repair of 200 ms. */
+class CoalescingTest {
+  private static final int CHURN_SECONDS = 20;
+
+  @SeededTest
+  void factWithOneHotInputKeepsCommitting(long seed) {
+    assertCommitsDuringChurn(seed, List.of("rate"));
+  }
+
+  @SeededTest
+  void factWithSeveralHotInputsKeepsCommitting(long seed) {
+    assertCommitsDuringChurn(seed, List.of("rate", "spread", "fee", "discount"));
+  }
+
+  @SeededTest
+  void writeToQuietRecordIsNotHeld(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.runFor(5_000);
+      WriteRequest request =
+          context.writer.assignWriteId(
+              WriteRequest.newBuilder().addChanges(Writer.createPut("rate", 2)));
+
+      assertThat(context.waitFor(context.getApi(1).write(request)).getHeldMs()).isZero();
+    }
+  }
+
+  private static void assertCommitsDuringChurn(long seed, List<String> hotKeys) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      Key[] inputs = hotKeys.stream().map(Key::ofEvidence).toArray(Key[]::new);
+      context.defineFact("cost", createProgram(Integer.MAX_VALUE, 200, inputs));
+      context.defineFact("quote", Key.ofFact("cost"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      List<WriteResponse> responses = new ArrayList<>();
+      List<Integer> commitCounts = new ArrayList<>();
+      int writeCount = 50 * CHURN_SECONDS;
+
+      for (int value = 1; value <= writeCount; value++) {
+        for (String key : hotKeys) {
+          context.writer.sendWrite(
+              WriteRequest.newBuilder().addChanges(Writer.createPut(key, value)), responses::add);
+          context.runFor(20 / hotKeys.size());
+        }
+        context.startLookup(value % 3, "quote", 0);
+        if (value % 200 == 0) {
+          commitCounts.add(context.cluster.getHistory().getNotices("quote").size());
+        }
+      }
+
+      assertThat(commitCounts).as("commits so far, every 4 s").doesNotHaveDuplicates();
+      assertThat(commitCounts.getLast()).isGreaterThan(CHURN_SECONDS / 2);
+      context.waitUntil(context.transport::isIdle);
+      assertThat(responses)
+          .allSatisfy(response -> assertThat(response.getHeldMs()).isLessThan(1_100));
+      for (String key : hotKeys) {
+        assertThat(context.getEvidence(key).getValue()).isEqualTo(Values.encodeValue(writeCount));
+      }
+      context.waitUntilValid("quote");
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.factd.simulation.scenario;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
+import dev.factd.simulation.client.ClientStream;
+import dev.factd.simulation.client.Job;
+import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** One Work stream whose results the test sends. It reads inputs and sends heartbeats by itself. */
+final class ManualWorker {
+  private final TestCluster context;
+  private final WorkerHello hello;
+  private final ClientStream<WorkRequest, WorkResponse> stream;
+  private final Queue<Job> readingJobs = new ArrayDeque<>();
+  private final Queue<Job> finishedJobs = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Outcome>> outcomes = new ArrayDeque<>();
+  private boolean isSilent;
+
+  ManualWorker(TestCluster context, int nodeId) {
+    this.context = context;
+    WorkRequest helloRequest = context.createWorkerSettings().createHelloRequest();
+    hello = helloRequest.getHello();
+    stream =
+        new ClientStream<>(context.cluster, nodeId, NodeApi::openWorkSession, this::handleResponse);
+    stream.sendRequest(helloRequest);
+    sendHeartbeats();
+  }
+
+  /** Waits for a lease, and returns it when all its inputs have been read. */
+  Job takeJob() {
+    context.waitUntil(this::hasJob);
+    return finishedJobs.remove();
+  }
+
+  boolean hasJob() {
+    return !finishedJobs.isEmpty();
+  }
+
+  void stopHeartbeats() {
+    isSilent = true;
+  }
+
+  void stopGrants() {
+    stream.sendRequest(WorkRequest.newBuilder().setCapacityPerShard(0).build());
+  }
+
+  void close() {
+    stream.close();
+  }
+
+  /** Sends one result. Its outcome must arrive before the next result is sent. */
+  CompletableFuture<Outcome> sendResult(WorkRequest request) {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    outcomes.add(outcome);
+    stream.sendRequest(request);
+    return outcome;
+  }
+
+  CompletableFuture<Outcome> startCommit(Job job) {
+    return sendResult(job.createResultRequest(job.runProgram(), false));
+  }
+
+  Outcome commitJob(Job job) {
+    return context.waitFor(startCommit(job));
+  }
+
+  Outcome retryCommit(Job job) {
+    return context.waitFor(sendResult(job.createResultRequest(job.runProgram(), true)));
+  }
+
+  private void sendHeartbeats() {
+    if (!isSilent) {
+      stream.sendRequest(WorkRequest.getDefaultInstance());
+      context.scheduler.schedule(100 * Scheduler.MILLISECOND, this::sendHeartbeats);
+    }
+  }
+
+  private void handleResponse(WorkResponse response) {
+    for (LeaseBatch batch : response.getLeasesList()) {
+      batch
+          .getLeasesList()
+          .forEach(lease -> continueJob(new Job(batch, lease, hello, context.catalog)));
+    }
+    for (ReadResponse read : response.getReadsList()) {
+      Job.Id id = new Job.Id(read.getShard(), read.getTerm(), read.getCounter());
+      Job job =
+          readingJobs.stream().filter(next -> next.getId().equals(id)).findAny().orElseThrow();
+      readingJobs.remove(job);
+      if (read.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
+        job.addInputs(read.getInputsList());
+        continueJob(job);
+      }
+    }
+    for (OutcomeBatch batch : response.getOutcomesList()) {
+      batch.getOutcomesList().forEach(outcome -> outcomes.remove().complete(outcome));
+    }
+  }
+
+  private void continueJob(Job job) {
+    if (job.runProgram() instanceof Program.Suspended suspended) {
+      readingJobs.add(job);
+      stream.sendRequest(job.createReadRequest(suspended.key()));
+    } else {
+      finishedJobs.add(job);
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.client.ClientTransport;
+import dev.factd.simulation.client.Subscriber;
+import dev.factd.simulation.client.Worker;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.consensus.Replica;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.simulation.oracle.HistoryChecker;
+import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Three simulated nodes under a test's control. Node 0 leads the root group and node 2 leads shard
+ * 0. Closing it heals the network and runs the oracle on the history. Set the system property
+ * {@code trace} to API or PEER for a trace.
+ */
+final class TestCluster implements AutoCloseable {
+  static final int ROOT_GROUP = 0;
+  static final int SHARD_GROUP = 1;
+  static final int SHARD_LEADER = 2;
+  static final String FUNCTION = "price";
+  static final int LEASE_MILLIS = 10_000;
+
+  final Scheduler scheduler;
+  final SimulatedCluster cluster;
+  final Network network;
+  final Catalog catalog = new Catalog();
+  final Map<String, Integer> functionVersions = new TreeMap<>(Map.of(FUNCTION, 1));
+  final ClientTransport transport;
+  final Writer writer;
+
+  TestCluster(long seed) {
+    this(seed, 1);
+  }
+
+  TestCluster(long seed, int shardCount) {
+    this(
+        seed,
+        shardCount,
+        NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+        NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS);
+  }
+
+  TestCluster(long seed, int shardCount, long outboxQuotaBytes, long sweepIntervalMillis) {
+    scheduler =
+        new Scheduler(seed, Scheduler.TraceLevel.valueOf(System.getProperty("trace", "NONE")));
+    RaftSettings raft = new RaftSettings(SECOND, 5 * SECOND, 40, false);
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterSettings(
+                3, 3, shardCount, shardCount, outboxQuotaBytes, sweepIntervalMillis, 0, raft));
+    network = cluster.getNetwork();
+    transport = new ClientTransport(cluster);
+    writer = new Writer(cluster, transport);
+    startSubscriber("audit");
+    electLeader(ROOT_GROUP, 0);
+    electLeader(SHARD_GROUP, SHARD_LEADER);
+  }
+
+  /** Matches the messages to and from a node on the given channels, or on all if none is given. */
+  static Network.Filter matchNode(int nodeId, Integer... channels) {
+    return (senderId, receiverId, channel) ->
+        (senderId == nodeId || receiverId == nodeId)
+            && (channels.length == 0 || List.of(channels).contains(channel));
+  }
+
+  static Program createProgram(int resultModulus, long computeMillis, Key... inputs) {
+    List<Program.Step> steps = Stream.of(inputs).<Program.Step>map(Program.Read::new).toList();
+    return new Program(FUNCTION, steps, resultModulus, computeMillis * MILLISECOND);
+  }
+
+  void runFor(long durationMillis) {
+    scheduler.runFor(durationMillis * MILLISECOND);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, 60 * SECOND)).as("condition within 60 s").isTrue();
+  }
+
+  <T> T waitFor(CompletableFuture<T> future) {
+    waitUntil(future::isDone);
+    return future.join();
+  }
+
+  NodeApi getApi(int nodeId) {
+    return cluster.getNode(nodeId).getRecordingApi();
+  }
+
+  Replica getReplica(int nodeId, int groupId) {
+    return cluster.getConsensus().findReplica(nodeId, groupId);
+  }
+
+  void electLeader(int groupId, int nodeId) {
+    for (int attempt = 0; attempt < 20 && !getReplica(nodeId, groupId).isLeader(); attempt++) {
+      getReplica(nodeId, groupId).startElection();
+      runFor(100);
+    }
+    assertThat(getReplica(nodeId, groupId).isLeader()).isTrue();
+    runFor(100);
+  }
+
+  <R> R callWithRetries(Function<NodeApi, CompletableFuture<R>> call) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    transport.retryCall(call, response::complete);
+    return waitFor(response);
+  }
+
+  Subscriber startSubscriber(String name) {
+    SubscribeRequest request = SubscribeRequest.newBuilder().setName(name).build();
+    callWithRetries(api -> api.subscribe(request));
+    return new Subscriber(cluster, request, 0, 1, notice -> {});
+  }
+
+  Worker.Settings createWorkerSettings() {
+    return new Worker.Settings("worker", functionVersions, LEASE_MILLIS, 300_000, 16);
+  }
+
+  Worker startWorker() {
+    return new Worker(cluster, catalog, createWorkerSettings());
+  }
+
+  void defineFact(String key, Key... inputs) {
+    defineFact(key, createProgram(Integer.MAX_VALUE, 1, inputs));
+  }
+
+  void defineFact(String key, Program program) {
+    Definition definition = catalog.createDefinition(key, program, List.of());
+    catalog.addInitialDefinition(definition);
+    callWithRetries(
+        api -> api.define(DefineRequest.newBuilder().addDefinitions(definition).build()));
+  }
+
+  /** Defines {@code quote}, which reads the evidence {@code rate}, and writes rate 1. */
+  void defineQuote() {
+    putEvidence("rate", 1);
+    defineFact("quote", Key.ofEvidence("rate"));
+  }
+
+  WriteRequest createWrite(Change change) {
+    return writer.assignWriteId(WriteRequest.newBuilder().addChanges(change).setMaxHoldMs(0));
+  }
+
+  /** Writes through node 0, without a hold. */
+  WriteResponse writeChange(Change change) {
+    return waitFor(getApi(0).write(createWrite(change)));
+  }
+
+  WriteResponse putEvidence(String key, long value) {
+    return writeChange(Writer.createPut(key, value));
+  }
+
+  EvidenceRecord getEvidence(String key) {
+    GetRequest request = GetRequest.newBuilder().addKeys(key).build();
+    return callWithRetries(api -> api.getEvidence(request)).getRecords(0);
+  }
+
+  CompletableFuture<LookupResult> startLookup(int nodeId, String key, int waitMillis) {
+    CompletableFuture<LookupResult> result = new CompletableFuture<>();
+    getApi(nodeId)
+        .lookup(
+            LookupRequest.newBuilder().addKeys(key).setWaitMs(waitMillis).build(),
+            cluster.getNode(nodeId).getConnectionLoop(),
+            response -> result.complete(response.getResults(0)));
+    return result;
+  }
+
+  LookupResult lookupFact(int nodeId, String key) {
+    return waitFor(startLookup(nodeId, key, 0));
+  }
+
+  /** Polls node 0 until the fact has {@code status}. */
+  LookupResult waitForStatus(String key, FactStatus status) {
+    LookupResult result = lookupFact(0, key);
+    for (int attempt = 0; attempt < 600 && result.getStatus() != status; attempt++) {
+      runFor(50);
+      result = lookupFact(0, key);
+    }
+    assertThat(result.getStatus()).as("status of %s", key).isEqualTo(status);
+    return result;
+  }
+
+  LookupResult waitUntilValid(String key) {
+    return waitForStatus(key, FactStatus.FACT_STATUS_VALID);
+  }
+
+  ExplainResponse explainFact(String key) {
+    return callWithRetries(api -> api.explain(ExplainRequest.newBuilder().setKey(key).build()));
+  }
+
+  NodeStatus getStatus(int nodeId) {
+    return waitFor(getApi(nodeId).getStatus());
+  }
+
+  /** Returns the notices of a fact, after those in flight have arrived. */
+  List<Notice> collectNotices(String key) {
+    runFor(1_000);
+    return List.copyOf(cluster.getHistory().getNotices(key).values());
+  }
+
+  void healNetwork() {
+    network.dropMessages(Network.Filter.NONE);
+    network.releaseMessages();
+  }
+
+  @Override
+  public void close() {
+    healNetwork();
+    waitUntil(transport::isIdle);
+    runFor(3_000);
+    HistoryChecker.checkHistory(cluster.getHistory(), catalog);
+  }
+}

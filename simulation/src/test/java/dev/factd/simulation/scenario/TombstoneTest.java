@@ -1,0 +1,100 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Notice;
+import dev.factd.simulation.client.Job;
+import dev.factd.simulation.model.Key;
+
+/** Rule 11: dropping a tombstone never makes an outdated fact or commit current. */
+class TombstoneTest {
+  private static final Change DELETE_RATE = Change.newBuilder().setDeleteEvidence("rate").build();
+
+  private static TestCluster createCluster(long seed) {
+    TestCluster context = new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 200);
+    context.defineQuote();
+    return context;
+  }
+
+  private static void waitUntilSwept(TestCluster context) {
+    context.runFor(3_000);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      assertThat(context.getStatus(nodeId).getTombstoneCount()).isZero();
+    }
+  }
+
+  @SeededTest
+  void factStaysStaleAfterSweepAndLeaderChange(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      worker.close();
+      context.writeChange(DELETE_RATE);
+
+      waitUntilSwept(context);
+      context.electLeader(SHARD_GROUP, 1);
+
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        assertThat(context.lookupFact(nodeId, "quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+      }
+      context.startWorker();
+      context.waitUntilValid("quote");
+    }
+  }
+
+  @SeededTest
+  void commitWithReadBeforeSweptDeleteIsRejected(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Job job = worker.takeJob();
+      context.writeChange(DELETE_RATE);
+
+      waitUntilSwept(context);
+
+      assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
+    }
+  }
+
+  @SeededTest
+  void replicaThatMissedSweepDoesNotAnswerValid(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      worker.close();
+      context.runFor(200);
+      context.getReplica(1, SHARD_GROUP).delayApply(5 * SECOND);
+      context.writeChange(DELETE_RATE);
+
+      context.runFor(3_000);
+
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+      assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+    }
+  }
+
+  @SeededTest
+  void deletedFactStaysDeletedAndItsVersionIsNotReused(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      context.startWorker();
+      long firstVersion = context.waitUntilValid("quote").getVersion();
+      context.writeChange(Change.newBuilder().setDeleteFact("quote").build());
+
+      waitUntilSwept(context);
+
+      assertThat(context.lookupFact(0, "quote").getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
+      context.defineFact("quote", Key.ofEvidence("rate"));
+      assertThat(context.waitUntilValid("quote").getVersion()).isGreaterThan(firstVersion);
+      assertThat(context.collectNotices("quote"))
+          .extracting(Notice::getIsDeleted)
+          .containsExactly(false, true, false);
+    }
+  }
+}
