@@ -38,6 +38,8 @@ def read_output(node_id, process, reports, elections):
             reports.put([int(value) for value in values])
         elif kind == "leader":
             elections.append((node_id, int(values[0]), int(values[1])))
+        elif kind == "refused":
+            elections.append((node_id, "connection refused", int(values[0])))
 
 
 def collect_reports(processes, reports):
@@ -59,10 +61,13 @@ def measure_window(processes, reports, entry_bytes):
 
 
 def measure_failover(process, elections, signal_name):
+    leaders = {group: node_id for node_id, group, _ in elections}
+    print(f"{len(elections)} elections in {len(leaders)} groups; node 0 leads",
+          list(leaders.values()).count(0))
     start_nanos = time.monotonic_ns()
     process.send_signal(signal.Signals[signal_name])
     time.sleep(4)
-    print("failover ms:", [(nanos - start_nanos) // 10**6 for _, _, nanos in elections
+    print("failover ms:", [(group, (nanos - start_nanos) // 10**6) for _, group, nanos in elections
                            if nanos > start_nanos])
 
 

@@ -1,9 +1,12 @@
 package dev.factd.raft;
 
 import com.alipay.sofa.jraft.core.State;
+import dev.factd.raft.rpc.GroupChannel;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -32,7 +35,9 @@ final class ElectionTrigger {
   private final GroupDefinition definition;
   private final RaftNode node;
   private final RejoinDriver rejoin;
+  private final GroupChannel channel;
   private final GroupThread thread;
+  private final Set<Integer> endedNodeIds = new HashSet<>();
 
   private int leaderId = NO_LEADER;
   private int remainingTicks;
@@ -45,7 +50,9 @@ final class ElectionTrigger {
       GroupDefinition definition,
       RaftNode node,
       RejoinDriver rejoin,
+      GroupChannel channel,
       GroupThread thread) {
+    this.channel = channel;
     this.nodeId = nodeId;
     this.definition = definition;
     this.node = node;
@@ -67,7 +74,16 @@ final class ElectionTrigger {
 
   void onLeaderContact(int senderId) {
     leaderId = senderId;
-    postponeCampaign(TIMEOUT_TICKS);
+    if (channel.isConnected(senderId)) {
+      endedNodeIds.remove(senderId);
+    }
+    if (endedNodeIds.contains(senderId)) {
+      // The message was still in a buffer when the process ended.
+      contactCount++;
+      thread.execute(() -> onProcessEnded(senderId));
+    } else {
+      postponeCampaign(TIMEOUT_TICKS);
+    }
   }
 
   void onVoteGranted(boolean isPreVote) {
@@ -82,9 +98,10 @@ final class ElectionTrigger {
   }
 
   void onProcessEnded(int endedNodeId) {
+    endedNodeIds.add(endedNodeId);
     if (endedNodeId == leaderId) {
       node.expireLeader();
-      remainingTicks = 1 + ThreadLocalRandom.current().nextInt(1, 3);
+      remainingTicks = ThreadLocalRandom.current().nextInt(2, 4);
       scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
     }
   }

@@ -38,7 +38,7 @@ final class RaftGroup implements ConsensusGroup {
             Replica openReplica = new Replica(context, definition, thread);
             replica = openReplica;
             openReplica.start();
-          } catch (IOException e) {
+          } catch (IOException | InterruptedException e) {
             thread.fail(e);
           }
         });

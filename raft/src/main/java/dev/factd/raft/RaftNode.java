@@ -43,9 +43,11 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Corrects the state after {@link #init}, before any message is handled. */
-  void completeInit() {
+  void completeInit() throws InterruptedException {
     // ReadIndex is not used, and its service has two threads.
-    ((ReadOnlyService) READ_SERVICE.get(this)).shutdown();
+    ReadOnlyService readService = (ReadOnlyService) READ_SERVICE.get(this);
+    readService.shutdown();
+    readService.join();
     // If a group has one voter, SOFAJRaft takes the whole log as committed even on a learner.
     if (getNodeState() == State.STATE_FOLLOWER) {
       COMMIT_INDEX.set(readBallotBox(), getFsmCaller().getLastAppliedIndex());

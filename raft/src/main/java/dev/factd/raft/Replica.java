@@ -56,7 +56,7 @@ final class Replica {
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
     applier = new Applier(node, delivery, snapshotter, leadership, thread);
     rejoin = new RejoinDriver(context, definition, node, channel, delivery);
-    elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, thread);
+    elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
     SnapshotTransfers transfers = new SnapshotTransfers(context, node, storage.snapshots(), thread);
     requests = new RequestHandler(node, channel, rejoin, elections, transfers);
   }
@@ -70,7 +70,7 @@ final class Replica {
   }
 
   /** Loads the snapshot and starts to rejoin. */
-  void start() throws IOException {
+  void start() throws IOException, InterruptedException {
     if (storage.snapshots().getCurrent() == null) {
       delivery.reportMembers(definition.knownMembers());
     }
@@ -146,6 +146,7 @@ final class Replica {
     // Storage always syncs, and Frame and EntryCodec carry a CRC32C in place of SOFAJRaft's CRC64.
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setMaxElectionDelayMs(500);
+    raftOptions.setElectionHeartbeatFactor(5);
     raftOptions.setMaxBodySize(1 << 20);
     raftOptions.setMaxAppendBufferSize(4 << 20);
     raftOptions.setMaxReplicatorInflightMsgs(8);

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.transport.PeerListener;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -47,6 +48,13 @@ final class BenchmarkNode implements StateMachine {
             error -> {
               throw new AssertionError(error);
             });
+    node.transport.addPeerListener(
+        new PeerListener() {
+          @Override
+          public void onPeerRefused(int nodeId) {
+            System.out.println("refused " + System.nanoTime());
+          }
+        });
     Members members = new Members(List.of(0, 1, 2), List.of());
     for (int groupId = 0; groupId < Integer.parseInt(args[2]); groupId++) {
       BenchmarkNode state =

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -213,12 +214,41 @@ final class TestCluster implements AutoCloseable {
                   leader.state.getValues().size() >= expectedCount
                       || !leader.state.isLeader
                       || getLeaderTerm(leaderId) != term);
-      List<String> values = leader.state.getValues();
-      assertThat(values.subList(0, committedValues.size()).equals(committedValues))
-          .as("leader %d has every committed value", leaderId)
-          .isTrue();
-      committedValues.addAll(values.subList(committedValues.size(), values.size()));
+      recordCommittedValues(leaderId);
     }
+  }
+
+  /** Commits {@code marker} after whatever is in flight, appending it once in each term. */
+  void commitMarker(String marker) {
+    Set<Long> usedTerms = new HashSet<>();
+    await()
+        .failFast(() -> assertThat(fatalErrors).isEmpty())
+        .until(
+            () -> {
+              Optional<Integer> leader = findLeader();
+              if (leader.isEmpty()) {
+                return false;
+              }
+              int leaderId = leader.orElseThrow();
+              long term = getLeaderTerm(leaderId);
+              String value = marker + " in term " + term;
+              if (usedTerms.add(term)) {
+                appendValue(leaderId, term, value);
+              }
+              if (!getState(leaderId).getValues().contains(value)) {
+                return false;
+              }
+              recordCommittedValues(leaderId);
+              return true;
+            });
+  }
+
+  private void recordCommittedValues(int leaderId) {
+    List<String> values = getState(leaderId).getValues();
+    assertThat(values.subList(0, committedValues.size()).equals(committedValues))
+        .as("leader %d has every committed value", leaderId)
+        .isTrue();
+    committedValues.addAll(values.subList(committedValues.size(), values.size()));
   }
 
   /** Commits values until {@code nodeId} has deleted the start of its log. */

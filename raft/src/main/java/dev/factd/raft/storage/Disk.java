@@ -72,6 +72,21 @@ public final class Disk {
     moveDurably(temporaryFile, file);
   }
 
+  /**
+   * Durably writes a file of constant size that fits in one sector, which a disk writes atomically.
+   * An overwrite needs no commit of the file system's journal.
+   */
+  void writeSectorFile(Path file, ByteBuffer content) throws IOException {
+    if (!Files.exists(file)) {
+      replaceFile(file, content);
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      writeFully(file, channel, content, 0);
+      channel.force(false);
+    }
+  }
+
   static ByteBuffer readFully(Path file, FileChannel channel, long offset, int length)
       throws IOException {
     ByteBuffer data = ByteBuffer.allocate(length);

@@ -1,10 +1,9 @@
 package dev.factd.raft.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.factd.raft.rpc.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,6 +11,8 @@ import java.nio.file.Path;
 
 /** The term and the vote, in one checksummed file. SOFAJRaft writes under its node's lock. */
 public final class TermStorage implements RaftMetaStorage {
+  private static final int NO_VOTE = -1;
+
   private final Disk disk;
   private final Path file;
   private volatile long term;
@@ -23,7 +24,8 @@ public final class TermStorage implements RaftMetaStorage {
     if (Files.exists(file)) {
       ByteBuffer body = FileFormat.TERM.readBlock(file, ByteBuffer.wrap(Files.readAllBytes(file)));
       term = body.getLong();
-      votedFor.parse(UTF_8.decode(body).toString());
+      int nodeId = body.getInt();
+      votedFor = nodeId == NO_VOTE ? PeerId.emptyPeer() : Peers.toPeerId(nodeId);
     }
   }
 
@@ -60,9 +62,11 @@ public final class TermStorage implements RaftMetaStorage {
   public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
     term = newTerm;
     votedFor = candidate;
-    byte[] vote = candidate.toString().getBytes(UTF_8);
-    ByteBuffer content = FileFormat.TERM.allocateBuffer(Long.BYTES + vote.length + Integer.BYTES);
-    FileFormat.appendChecksum(content.putLong(newTerm).put(vote)).flip();
-    return disk.runOrReport(() -> disk.replaceFile(file, content));
+    ByteBuffer content = FileFormat.TERM.allocateBuffer(Long.BYTES + 2 * Integer.BYTES);
+    content
+        .putLong(newTerm)
+        .putInt(candidate.isEmpty() ? NO_VOTE : Peers.toNodeId(candidate.getEndpoint()));
+    return disk.runOrReport(
+        () -> disk.writeSectorFile(file, FileFormat.appendChecksum(content).flip()));
   }
 }
