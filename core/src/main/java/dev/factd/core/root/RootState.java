@@ -12,6 +12,7 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ final class RootState {
   WriteHistory history = new WriteHistory();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
+  // The rows of the entry being applied. Other threads read the table at any moment, and must
+  // never see two values of a key with one version, so only a key's last row reaches it.
+  private final Long2ObjectLinkedOpenHashMap<RootRecord> stagedRows =
+      new Long2ObjectLinkedOpenHashMap<>();
+
   RootState(EvidenceTable table) {
     this.table = table;
   }
@@ -39,12 +45,15 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
-    LongArrayList changedHashes = new LongArrayList();
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
-      responses.add(response != null ? response : applyWrite(revision, write, changedHashes));
+      responses.add(response != null ? response : applyWrite(revision, write));
     }
+    LongArrayList changedHashes = new LongArrayList(stagedRows.keySet());
+    changedHashes.forEach(hash -> table.put(hash, stagedRows.get(hash)));
+    stagedRows.clear();
+    stagedRows.trim(64);
     if (isLayoutChange(entry)) {
       layout = entry.getLayout();
     }
@@ -53,7 +62,7 @@ final class RootState {
     return new Applied(changedHashes, responses);
   }
 
-  private WriteResponse applyWrite(long revision, LoggedWrite write, LongArrayList changedHashes) {
+  private WriteResponse applyWrite(long revision, LoggedWrite write) {
     WriteRequest request = write.getRequest();
     WriteId id = request.getId();
     WriteResponse.Builder response =
@@ -69,13 +78,9 @@ final class RootState {
         if (!history.claimKey(id, hash, revision)) {
           continue;
         }
-        RootRecord previous = table.getRecord(hash);
-        RootRecord next = applyChange(revision, request.getChanges(index), previous);
+        RootRecord next = applyChange(revision, request.getChanges(index), getRow(hash));
         if (next != null) {
-          table.put(hash, next);
-          if (previous == null || previous.version() != revision) {
-            changedHashes.add(hash);
-          }
+          stagedRows.put(hash, next);
         }
       }
     }
@@ -83,10 +88,15 @@ final class RootState {
     return response.build();
   }
 
+  private @Nullable RootRecord getRow(long hash) {
+    RootRecord staged = stagedRows.get(hash);
+    return staged != null ? staged : table.getRecord(hash);
+  }
+
   private void checkWrite(WriteRequest request, long[] hashes, WriteResponse.Builder response) {
     for (int index = 0; index < request.getConditionsCount(); index++) {
       Condition condition = request.getConditions(index);
-      RootRecord record = table.getRecord(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+      RootRecord record = getRow(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
       long version = record == null || record.isDeleted() ? 0 : record.version();
       if (version != condition.getVersion()) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED).setFailedIndex(index);
@@ -94,7 +104,7 @@ final class RootState {
       }
     }
     for (int index = 0; index < hashes.length; index++) {
-      RootRecord record = table.getRecord(hashes[index]);
+      RootRecord record = getRow(hashes[index]);
       if (record != null
           && !record.key().toStringUtf8().equals(Changes.getKey(request.getChanges(index)))) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION).setFailedIndex(index);
