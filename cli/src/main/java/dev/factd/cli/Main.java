@@ -3,6 +3,7 @@ package dev.factd.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.factd.bench.BenchCommand;
+import dev.factd.bench.verify.VerifyCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.common.ErrorReporter;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Command;
       ImportCommand.class,
       ExportCommand.class,
       BenchCommand.class,
+      VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main extends RootCommand {

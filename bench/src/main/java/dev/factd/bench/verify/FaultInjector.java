@@ -1,0 +1,246 @@
+package dev.factd.bench.verify;
+
+import dev.factd.bench.control.Role;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.run.Faults;
+import dev.factd.bench.run.Run;
+import dev.factd.bench.timing.Interval;
+import dev.factd.bench.workload.Event.NodeFault;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.FaultKind;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.ShardInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Injects one fault, ends it, and waits until its nodes have caught up. Owned by one thread. */
+final class FaultInjector {
+  /** How long a fault waits for the state that it needs, such as a snapshot transfer. */
+  private static final Duration TRIGGER_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Covers the delivery of a signal and the messages that are in flight. */
+  private static final Duration SIGNAL_DELAY = Duration.ofMillis(300);
+
+  private interface Damage {
+    /** Returns false if the node had no file to damage. */
+    boolean apply(Path dataDirectory) throws IOException;
+  }
+
+  private final Run run;
+  private final Faults faults;
+  private final FaultType type;
+  private final SplittableRandom random;
+  private final Duration duration;
+
+  FaultInjector(Run run, FaultType type, SplittableRandom random) {
+    this.run = run;
+    this.type = type;
+    this.random = random;
+    faults = run.getFaults();
+    duration = Duration.ofMillis(random.nextLong(300, 3_500));
+  }
+
+  /** Returns false if the fault's precondition never held, so that it does not count. */
+  boolean injectFault(LocalNode node) throws Exception {
+    int nodeId = node.getId();
+    switch (type) {
+      case KILL_NODE -> faults.injectNodeFault(NodeFault.Kind.KILL_NODE, nodeId, duration);
+      case PAUSE_NODE -> faults.injectNodeFault(NodeFault.Kind.PAUSE_NODE, nodeId, duration);
+      case WIPE_NODE -> faults.injectNodeFault(NodeFault.Kind.WIPE_NODE, nodeId, duration);
+      case ROLLBACK_NODE -> faults.injectNodeFault(NodeFault.Kind.ROLLBACK_NODE, nodeId, duration);
+      case PARTITION -> faults.partitionNodes(List.of(nodeId), false, duration.plusSeconds(1));
+      case ONE_WAY_PARTITION ->
+          faults.partitionNodes(List.of(nodeId), true, duration.plusSeconds(1));
+      case SLOW_NETWORK -> delayMessages(node);
+      case SHARD_IN_MINORITY -> isolateShard();
+      case KILL_CLUSTER -> killCluster();
+      case EMPTY_DISK_WITHOUT_MAJORITY, OLD_DISK_WITHOUT_MAJORITY -> loseDiskWithoutMajority();
+      case FULL_DISK -> {
+        return fillDisk(node);
+      }
+      case TORN_LOG_TAIL -> {
+        return damageDisk(node, directory -> DiskDamage.tearLogTails(directory, random));
+      }
+      case CORRUPT_LOG_ENTRY -> {
+        return damageDisk(node, directory -> DiskDamage.corruptFile(directory, "log", random));
+      }
+      case CORRUPT_SNAPSHOT -> {
+        return damageDisk(node, directory -> DiskDamage.corruptFile(directory, "snapshot", random));
+      }
+      case CRASH_IN_SNAPSHOT_TRANSFER -> {
+        return crashInSnapshotTransfer(node);
+      }
+      case FULL_OUTBOX -> {
+        return fillOutbox();
+      }
+    }
+    return true;
+  }
+
+  /** Returns the replicas of each shard that has no majority of root voters among them. */
+  static List<List<Integer>> listMinorityShards(Run run) {
+    List<Integer> voters = run.getTopology().getRootVotersList();
+    return run.getTopology().getShardsList().stream()
+        .map(ShardInfo::getReplicasList)
+        .filter(replicas -> replicas.stream().filter(voters::contains).count() <= voters.size() / 2)
+        .toList();
+  }
+
+  private void delayMessages(LocalNode node) throws IOException, InterruptedException {
+    int delayMillis = random.nextInt(5, 300);
+    run.printProgress("%s %d by %d ms", type, node.getId(), delayMillis);
+    node.setDelayMillis(delayMillis);
+    Thread.sleep(duration);
+    node.setDelayMillis(run.getOptions().peerDelayMillis);
+  }
+
+  private boolean fillDisk(LocalNode node) throws IOException, InterruptedException {
+    long startNanos = beginOutage(List.of(node));
+    node.setDiskFull(true);
+    boolean hasExited = node.getProcess().waitForExit(TRIGGER_TIMEOUT);
+    node.setDiskFull(false);
+    endOutage(List.of(node), FaultKind.NODE_DOWN, startNanos);
+    return hasExited;
+  }
+
+  private boolean damageDisk(LocalNode node, Damage damage)
+      throws IOException, InterruptedException {
+    long startNanos = beginOutage(List.of(node));
+    node.kill();
+    boolean isDamaged = damage.apply(node.getDataDirectory());
+    endOutage(List.of(node), FaultKind.DISK_LOSS, startNanos);
+    return isDamaged;
+  }
+
+  /** An empty node has a snapshot file only once a leader has begun to send one. */
+  private boolean crashInSnapshotTransfer(LocalNode node) throws IOException, InterruptedException {
+    long startNanos = beginOutage(List.of(node));
+    node.wipe();
+    node.restart();
+    boolean hasBegun = false;
+    while (!hasBegun && System.nanoTime() - startNanos < TRIGGER_TIMEOUT.toNanos()) {
+      Thread.sleep(1);
+      hasBegun = !DiskDamage.listGroupFiles(node.getDataDirectory(), "snapshot").isEmpty();
+    }
+    endOutage(List.of(node), FaultKind.DISK_LOSS, startNanos);
+    return hasBegun;
+  }
+
+  private void killCluster() throws IOException, InterruptedException {
+    List<LocalNode> nodes = run.getCluster().getNodes();
+    long startNanos = beginOutage(nodes);
+    nodes.parallelStream().forEach(LocalNode::kill);
+    endOutage(nodes, FaultKind.NODE_DOWN, startNanos);
+  }
+
+  private void isolateShard() throws IOException, InterruptedException {
+    List<List<Integer>> shards = listMinorityShards(run);
+    faults.partitionNodes(
+        shards.get(random.nextInt(shards.size())), false, duration.plusSeconds(2));
+  }
+
+  /**
+   * Lets a minority of root voters fall behind, then takes the disk of one current voter while the
+   * other current voters are paused. Until they resume, every majority would miss writes.
+   */
+  private void loseDiskWithoutMajority() throws Exception {
+    List<Integer> voters = new ArrayList<>(run.getTopology().getRootVotersList());
+    Collections.shuffle(voters, random);
+    int minoritySize = voters.size() / 2;
+    List<Integer> laggingIds = voters.subList(0, minoritySize);
+    LocalNode damaged = run.getCluster().getNode(voters.get(minoritySize));
+    List<Integer> pausedIds = voters.subList(minoritySize + 1, voters.size());
+    Future<?> partition =
+        run.startThread(
+            "verify-partition",
+            _ -> faults.partitionNodes(laggingIds, false, Duration.ofSeconds(3)));
+    Thread.sleep(Duration.ofSeconds(2));
+    long startNanos = beginOutage(List.of(damaged));
+    for (int nodeId : pausedIds) {
+      run.getCluster().getNode(nodeId).pause();
+    }
+    if (type == FaultType.EMPTY_DISK_WITHOUT_MAJORITY) {
+      damaged.wipe();
+    } else {
+      damaged.restoreDataDirectory();
+    }
+    Thread.sleep(SIGNAL_DELAY);
+    long blockedNanos = System.nanoTime();
+    damaged.restart();
+    waitUntilListening(damaged);
+    Thread.sleep(duration.plusSeconds(2));
+    recordFault(FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, blockedNanos);
+    for (int nodeId : pausedIds) {
+      recordFault(FaultKind.NODE_PAUSE, nodeId, startNanos);
+      run.getCluster().getNode(nodeId).resume();
+    }
+    recordFault(FaultKind.DISK_LOSS, damaged.getId(), startNanos);
+    waitForRejoin(List.of(damaged), startNanos);
+    partition.get();
+  }
+
+  private static void waitUntilListening(LocalNode node) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (node.fetchStatus().isEmpty()
+        && System.nanoTime() - startNanos < TRIGGER_TIMEOUT.toNanos()) {
+      Thread.sleep(100);
+    }
+  }
+
+  /** Keeps a subscriber away, and causes storms until its backlog stops the repairs of a shard. */
+  private boolean fillOutbox() throws IOException, InterruptedException {
+    run.printProgress("%s", type);
+    Family rates = run.getGraph().getFamily(VerifyWorkload.RATE);
+    List<Integer> records = IntStream.range(rates.firstId(), rates.getEndId()).boxed().toList();
+    run.getParticipants().killProcess(Role.SUBSCRIBER, VerifyWorkload.ABSENT_SUBSCRIBER);
+    boolean isBlocked = false;
+    while (!isBlocked && System.nanoTime() < run.getWindow().endNanos()) {
+      run.getWriter().changeRecords(records, System.nanoTime()).join();
+      Thread.sleep(Duration.ofSeconds(1));
+      isBlocked =
+          run.getCluster().getNodes().stream()
+              .flatMap(node -> node.fetchStatus().stream())
+              .flatMap(status -> status.getShardsList().stream())
+              .anyMatch(shard -> !shard.getLeader().getBlockingSubscription().isEmpty());
+    }
+    Thread.sleep(duration);
+    run.getParticipants().restartProcess(Role.SUBSCRIBER, VerifyWorkload.ABSENT_SUBSCRIBER);
+    return isBlocked;
+  }
+
+  private long beginOutage(List<LocalNode> nodes) {
+    run.printProgress("%s %s", type, listIds(nodes));
+    nodes.forEach(node -> faults.allowExit(node.getId()));
+    return System.nanoTime();
+  }
+
+  private void endOutage(List<LocalNode> nodes, FaultKind kind, long startNanos)
+      throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      node.restart();
+      recordFault(kind, node.getId(), startNanos);
+    }
+    waitForRejoin(nodes, startNanos);
+  }
+
+  private void waitForRejoin(List<LocalNode> nodes, long startNanos) throws InterruptedException {
+    nodes.forEach(node -> faults.forbidExit(node.getId()));
+    faults.recordRejoin(
+        type.toString(), listIds(nodes), new Interval(startNanos, System.nanoTime()));
+  }
+
+  private void recordFault(FaultKind kind, int target, long startNanos) {
+    run.getHistory().append(new Event.Fault(kind, target, startNanos, System.nanoTime()));
+  }
+
+  private static List<Integer> listIds(List<LocalNode> nodes) {
+    return nodes.stream().map(LocalNode::getId).toList();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.factd.bench.verify;
+
+import java.util.Locale;
+
+/** The faults that {@link FaultScheduler} draws. Worker faults are events of the workload. */
+enum FaultType {
+  KILL_NODE(Scope.NODE),
+  PAUSE_NODE(Scope.NODE),
+  PARTITION(Scope.NODE),
+  ONE_WAY_PARTITION(Scope.NODE),
+  SLOW_NETWORK(Scope.NODE),
+  FULL_DISK(Scope.NODE),
+  WIPE_NODE(Scope.DISK),
+  ROLLBACK_NODE(Scope.DISK),
+  TORN_LOG_TAIL(Scope.DISK),
+  CORRUPT_LOG_ENTRY(Scope.DISK),
+  CORRUPT_SNAPSHOT(Scope.DISK),
+  CRASH_IN_SNAPSHOT_TRANSFER(Scope.DISK),
+  KILL_CLUSTER(Scope.CLUSTER),
+  SHARD_IN_MINORITY(Scope.CLUSTER),
+  EMPTY_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
+  OLD_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
+  FULL_OUTBOX(Scope.SUBSCRIBER);
+
+  /** What a fault needs for itself until its nodes have caught up. */
+  enum Scope {
+    NODE,
+    /** A node, and the permit to damage a disk. */
+    DISK,
+    /** Every node. */
+    CLUSTER,
+    SUBSCRIBER
+  }
+
+  final Scope scope;
+
+  FaultType(Scope scope) {
+    this.scope = scope;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.factd.bench.verify;
+
+import dev.factd.bench.Clients;
+import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
+import dev.factd.bench.run.Run;
+import dev.factd.bench.run.RunAction;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.WriteOutcome;
+import dev.factd.client.FactdClient;
+import dev.factd.client.NoticeConsumer;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/**
+ * Sends lookups, reads and writes to every node, whatever its state, and asks every node again
+ * after each of its writes and notice batches. Each node has its own writer thread.
+ */
+final class PinnedTraffic {
+  private static final String SUBSCRIPTION = "verify-reread";
+
+  /** Not a subscriber of the workload, so the checker requires no notices of it. */
+  private static final int SUBSCRIBER = 63;
+
+  private static final long READ_INTERVAL_MILLIS = 10;
+  private static final long WRITE_INTERVAL_MILLIS = 200;
+
+  private final Run run;
+  private final Graph graph;
+  private final Family prices;
+  private final List<PinnedClient> clients;
+  private volatile boolean isStopped;
+
+  private PinnedTraffic(Run run) {
+    this.run = run;
+    graph = run.getGraph();
+    prices = graph.getFamily(VerifyWorkload.PRICE);
+    clients =
+        run.getCluster().getNodes().stream()
+            .map(node -> new PinnedClient(node, graph, run.getHistory()))
+            .toList();
+  }
+
+  /** Sends the traffic while {@code action} runs. The cluster must be ready before and after. */
+  static void sendDuring(Run run, RunAction action) throws Exception {
+    PinnedTraffic traffic = new PinnedTraffic(run);
+    try (FactdClient client = FactdClient.connect(Clients.createOptions(run.getEndpoints()))) {
+      client.subscribe(SUBSCRIPTION, "");
+      try (NoticeConsumer consumer = client.consume(SUBSCRIPTION, traffic::rereadFact)) {
+        traffic.runThreads(action);
+        // Throws if the consumer has failed.
+        consumer.getTermination().getNow(null);
+      }
+      client.unsubscribe(SUBSCRIPTION);
+    } finally {
+      traffic.clients.forEach(PinnedClient::close);
+    }
+    traffic.publishHeldWrites();
+  }
+
+  private void runThreads(RunAction action) throws Exception {
+    SplittableRandom seeds = new SplittableRandom(graph.deriveSeed("pinned traffic"));
+    List<Future<?>> threads = new ArrayList<>();
+    for (PinnedClient client : clients) {
+      SplittableRandom random = seeds.split();
+      threads.add(run.startThread("verify-writes", _ -> sendWrites(client, random)));
+    }
+    threads.add(run.startThread("verify-reads", _ -> sendReads(seeds)));
+    action.runAction(run);
+    isStopped = true;
+    for (Future<?> thread : threads) {
+      thread.get();
+    }
+  }
+
+  private void sendReads(SplittableRandom random) throws InterruptedException {
+    while (!isStopped) {
+      for (PinnedClient client : clients) {
+        client.startLookup(random.nextInt(graph.getFactCount()));
+        if (random.nextInt(4) == 0) {
+          client.startEvidenceRead(random.nextInt(graph.getRecordCount()));
+        }
+      }
+      Thread.sleep(READ_INTERVAL_MILLIS);
+    }
+  }
+
+  private void sendWrites(PinnedClient client, SplittableRandom random)
+      throws InterruptedException {
+    int firstCost = graph.getFamily(VerifyWorkload.COST).firstId();
+    int index = random.nextInt(prices.count());
+    while (!isStopped) {
+      // A failed write is followed by one to the same record, after which it may no longer apply.
+      if (client.writeEvidence(prices.firstId() + index) == WriteOutcome.APPLIED) {
+        for (PinnedClient reader : clients) {
+          reader.startLookup(firstCost + index);
+          reader.startEvidenceRead(prices.firstId() + index);
+        }
+        index = random.nextInt(prices.count());
+      }
+      Thread.sleep(WRITE_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Re-reads the newest commit of a batch, which is the one that a replica most likely lacks. */
+  private void rereadFact(NoticeBatch batch) {
+    if (batch.getNoticesCount() == 0) {
+      return;
+    }
+    Notice notice = batch.getNoticesList().getLast();
+    int fact = graph.parseId(notice.getKey());
+    run.getHistory()
+        .append(
+            new Event.Notice(
+                fact,
+                SUBSCRIBER,
+                System.nanoTime(),
+                notice.getVersion(),
+                notice.getRevision(),
+                notice.getIsUnchanged()));
+    clients.forEach(client -> client.startLookup(fact));
+  }
+
+  /** The run waits for convergence at its own writer's last revision, which must follow these. */
+  private void publishHeldWrites() {
+    List<Integer> records = IntStream.range(prices.firstId(), prices.getEndId()).boxed().toList();
+    if (!run.getWriter().changeRecords(records, System.nanoTime()).join().isApplied()) {
+      throw new IllegalStateException("A write failed although every node was ready");
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.factd.bench.verify;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Multiset;
+import dev.factd.bench.report.Report;
+import dev.factd.bench.run.BenchOptions;
+import dev.factd.bench.run.BenchRunner;
+import dev.factd.bench.run.RunAction;
+import dev.factd.bench.workload.Event;
+import dev.factd.bench.workload.Workload;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code factd verify}. */
+@Command(
+    name = "verify",
+    description = "Inject random faults into a local cluster under load, and check every promise.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the specification.
+public final class VerifyCommand implements Callable<Integer> {
+  /** Small limits, so that a run of a minute reaches the outbox quota and takes snapshots. */
+  private static final List<String> SERVER_ARGUMENTS =
+      List.of("--outbox-quota-bytes=65536", "--sweep-interval-ms=2000");
+
+  @Spec private CommandSpec specification;
+
+  @Option(
+      names = "--seed",
+      required = true,
+      paramLabel = "N",
+      description = "Determines the graph, the traffic and the order of faults.")
+  private long seed;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "How long faults are started. Default: 120.")
+  private double durationSeconds = 120;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "The JSON report to write, in the format of 'factd bench'.")
+  private @Nullable Path reportFile;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "3 or 5. Default: 3 for an odd seed, and 5 for an even one.")
+  private @Nullable Integer nodeCount;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
+  private int replicaCount = 3;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "TYPE",
+      description = "Draw only these. Default: all of ${COMPLETION-CANDIDATES}.")
+  private List<FaultType> faultTypes = List.of(FaultType.values());
+
+  @Option(
+      names = "--work-directory",
+      paramLabel = "DIR",
+      description = "Where to create the run's directory, which remains only after a failure.")
+  private @Nullable Path workDirectory;
+
+  @Override
+  public Integer call() throws Exception {
+    CommandLine commandLine = specification.commandLine();
+    Workload workload = VerifyWorkload.createWorkload(seed, durationSeconds, validateCluster());
+    BenchOptions options = new BenchOptions();
+    options.warmupSeconds = 0;
+    options.serverArguments = SERVER_ARGUMENTS;
+    if (workDirectory != null) {
+      options.workDirectory = workDirectory;
+    }
+    FaultScheduler scheduler = new FaultScheduler(faultTypes);
+    RunAction action = run -> PinnedTraffic.sendDuring(run, scheduler::injectFaults);
+    PrintWriter output = commandLine.getOut();
+    Report report;
+    try {
+      report = BenchRunner.runWorkload(workload, options, List.of(action), commandLine.getErr());
+    } catch (ExecutionException e) {
+      output.printf("Seed %d failed: %s%n", seed, e.getMessage());
+      output.flush();
+      return 1;
+    }
+    putFaultCounts(report.json(), workload, scheduler.getInjectedFaults());
+    output.print(report.formatSummary());
+    output.printf(
+        "faults: %s %s%n", report.json().get("fault_count"), report.json().get("fault_counts"));
+    output.flush();
+    if (reportFile != null) {
+      report.writeFiles(reportFile);
+    }
+    return report.isSuccessful() ? 0 : 1;
+  }
+
+  private Workload.Cluster validateCluster() {
+    int nodes = nodeCount != null ? nodeCount : seed % 2 == 0 ? 5 : 3;
+    requireOption(durationSeconds > 0, "--duration must be above 0");
+    requireOption(nodes == 3 || nodes == 5, "--nodes must be 3 or 5, but is " + nodes);
+    requireOption(
+        replicaCount == 3 || replicaCount == nodes,
+        "--replicas must be 3 or the node count (%d), but is %d".formatted(nodes, replicaCount));
+    return new Workload.Cluster(nodes, replicaCount);
+  }
+
+  private void requireOption(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(specification.commandLine(), message);
+    }
+  }
+
+  private static void putFaultCounts(
+      ObjectNode report, Workload workload, Multiset<FaultType> injectedFaults) {
+    ObjectNode counts = report.putObject("fault_counts");
+    for (FaultType type : FaultType.values()) {
+      counts.put(type.toString(), injectedFaults.count(type));
+    }
+    for (Event event : workload.events()) {
+      String name =
+          switch (event) {
+            case Event.WorkerFault fault -> fault.isKill() ? "kill_workers" : "pause_workers";
+            case Event.StopSubscriber _ -> "stop_subscriber";
+            default -> null;
+          };
+      if (name != null) {
+        counts.put(name, counts.path(name).asInt() + 1);
+      }
+    }
+    report.put("fault_count", counts.valueStream().mapToInt(count -> count.asInt()).sum());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.factd.systemtests.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.factd.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class VerifyTest {
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void keepsEveryPromiseUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws IOException {
+    Path reportFile = directory.resolve("report.json");
+
+    int exitStatus =
+        runCommand(
+            "verify",
+            "--seed=1",
+            "--duration=70",
+            "--report=" + reportFile,
+            "--work-directory=" + directory);
+
+    assertThat(exitStatus).as("exit status; output:%n%s", output).isZero();
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("converged").asBoolean()).isTrue();
+    assertThat(report.get("checked_operation_count")).isEqualTo(report.get("operation_count"));
+    assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
+    assertThat(report.get("faults")).isNotEmpty();
+  }
+
+  @Test
+  void rejectsMoreReplicasThanNodes() {
+    assertThat(runCommand("verify", "--seed=1", "--nodes=3", "--replicas=5")).isEqualTo(2);
+    assertThat(output.toString()).contains("--replicas must be 3 or the node count (3), but is 5");
+  }
+
+  private int runCommand(String... arguments) {
+    PrintWriter writer = new PrintWriter(output, true);
+    return Main.runCommand(writer, writer, arguments);
+  }
+}
