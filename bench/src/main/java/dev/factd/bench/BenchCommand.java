@@ -5,7 +5,6 @@ import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
 import dev.factd.bench.workload.Workload;
-import dev.factd.bench.workload.WorkloadException;
 import dev.factd.bench.workload.WorkloadParser;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -56,14 +55,8 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     CommandLine commandLine = specification.commandLine();
     validateOptions();
-    Report report;
-    try {
-      report = BenchRunner.runWorkload(readWorkload(), options, List.of(), commandLine.getErr());
-    } catch (WorkloadException e) {
-      commandLine.getErr().println("factd bench: " + e.getMessage());
-      commandLine.getErr().flush();
-      return CommandLine.ExitCode.USAGE;
-    }
+    Report report =
+        BenchRunner.runWorkload(readWorkload(), options, List.of(), commandLine.getErr());
     PrintWriter output = commandLine.getOut();
     output.print(report.formatSummary());
     output.flush();

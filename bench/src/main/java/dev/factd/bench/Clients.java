@@ -16,7 +16,7 @@ public final class Clients {
 
   private Clients() {}
 
-  public static ClientOptions createOptions(List<String> endpoints) {
+  static ClientOptions createOptions(List<String> endpoints) {
     return ClientOptions.of(endpoints)
         .withTimeout(REQUEST_TIMEOUT)
         .withMaxPendingCount(MAX_PENDING_COUNT);

@@ -80,6 +80,9 @@ public sealed interface Message {
   /** An upper bound of the coordinator's time minus the participant's time. */
   record ClockOffset(long offsetNanos) implements Message {}
 
+  /** Why a recent lookup was refused, for the progress output. */
+  record LookupFailure(String cause) implements Message {}
+
   /** A write was acknowledged with this revision. */
   record KnownRevision(long revision) implements Message {}
 

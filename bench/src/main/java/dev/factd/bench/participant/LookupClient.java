@@ -1,6 +1,9 @@
 package dev.factd.bench.participant;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.factd.bench.Clients;
+import dev.factd.bench.control.Connection;
+import dev.factd.bench.control.Message;
 import dev.factd.bench.graph.Family;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.HistoryWriter;
@@ -24,6 +27,10 @@ final class LookupClient implements AutoCloseable {
     void acceptLookup(Event.Lookup lookup);
   }
 
+  private static final double REPORTED_FAILURES_PER_SECOND = 0.5;
+
+  private final RateLimiter failureLimiter = RateLimiter.create(REPORTED_FAILURES_PER_SECOND);
+  private final Connection connection;
   private final RemoteKnowledge knowledge;
   private final FactdClient client;
   private final AsyncFactdClient asyncClient;
@@ -31,8 +38,9 @@ final class LookupClient implements AutoCloseable {
   private final AtomicLong pendingCount = new AtomicLong();
 
   LookupClient(RoleContext context) {
+    connection = context.connection();
     knowledge = context.knowledge();
-    client = FactdClient.connect(context.createClientOptions());
+    client = FactdClient.connect(context.clientOptions());
     asyncClient = client.async();
     history = context.createHistoryWriter("lookups");
   }
@@ -87,6 +95,9 @@ final class LookupClient implements AutoCloseable {
     var _ =
         call.whenComplete(
             (result, failure) -> {
+              if (failure != null && failureLimiter.tryAcquire()) {
+                connection.offerHint(new Message.LookupFailure(failure.toString()));
+              }
               try {
                 completion.accept(result, failure);
               } catch (RuntimeException e) {

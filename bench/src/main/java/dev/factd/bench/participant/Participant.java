@@ -1,9 +1,11 @@
 package dev.factd.bench.participant;
 
 import com.google.common.io.MoreFiles;
+import dev.factd.bench.Credentials;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
+import dev.factd.bench.graph.Graph;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,11 +29,14 @@ final class Participant {
   private final Role role;
   private final Path directory;
   private final boolean isRemote;
+  private final Credentials credentials;
   private final RemoteKnowledge knowledge;
   private final BlockingQueue<Message> requests =
       new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
 
-  Participant(Connection connection, Role role, Path directory, boolean isRemote) {
+  Participant(
+      Connection connection, Role role, Path directory, boolean isRemote, Credentials credentials) {
+    this.credentials = credentials;
     this.connection = connection;
     this.role = role;
     this.directory = directory;
@@ -46,7 +51,14 @@ final class Participant {
       Thread.ofPlatform().daemon().name("bench-heartbeat").start(this::sendHeartbeats);
     }
     Message.Configure configuration = (Message.Configure) takeRequest();
-    RoleContext context = new RoleContext(configuration, directory, knowledge, connection);
+    RoleContext context =
+        new RoleContext(
+            configuration,
+            new Graph(configuration.workload()),
+            credentials.createClientOptions(configuration.endpoints()),
+            directory,
+            knowledge,
+            connection);
     try (RoleHandler handler = createHandler(context)) {
       Message.Request request = configuration.settings();
       while (!(request instanceof Message.Finish)) {
@@ -112,8 +124,8 @@ final class Participant {
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       Path file = files.get(fileIndex);
       try (InputStream input = Files.newInputStream(file)) {
-        byte[] content;
-        while ((content = input.readNBytes(UPLOAD_CHUNK_BYTES)).length > 0) {
+        for (long offset = 0; offset < Files.size(file); offset += UPLOAD_CHUNK_BYTES) {
+          byte[] content = input.readNBytes(UPLOAD_CHUNK_BYTES);
           connection.sendMessage(
               new Message.FileChunk(fileIndex, MoreFiles.getFileExtension(file), content));
         }

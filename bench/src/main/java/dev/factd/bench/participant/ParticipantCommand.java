@@ -3,6 +3,7 @@ package dev.factd.bench.participant;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
+import dev.factd.bench.Credentials;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
@@ -17,6 +18,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,6 +42,8 @@ public final class ParticipantCommand implements Callable<Integer> {
       converter = AddressConverter.class,
       description = "The --listen address of factd bench. Retried for 5 minutes.")
   private HostAndPort coordinator;
+
+  @Mixin private Credentials credentials;
 
   @Option(names = "--index", hidden = true)
   private int index = Message.UNASSIGNED_INDEX;
@@ -71,7 +75,7 @@ public final class ParticipantCommand implements Callable<Integer> {
     Path directory =
         historyDirectory == null ? Files.createTempDirectory("factd-bench-") : historyDirectory;
     try (Connection connection = new Connection(openSocket())) {
-      new Participant(connection, role, directory, isRemote).runUntilFinished(index);
+      new Participant(connection, role, directory, isRemote, credentials).runUntilFinished(index);
     } finally {
       if (isRemote) {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -1,7 +1,6 @@
 package dev.factd.bench.participant;
 
 import com.google.common.base.Throwables;
-import dev.factd.bench.Clients;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.graph.Graph;
@@ -14,24 +13,13 @@ import java.util.concurrent.CompletableFuture;
 record RoleContext(
     Message.Configure configuration,
     Graph graph,
+    ClientOptions clientOptions,
     Path directory,
     RemoteKnowledge knowledge,
     Connection connection) {
 
-  RoleContext(
-      Message.Configure configuration,
-      Path directory,
-      RemoteKnowledge knowledge,
-      Connection connection) {
-    this(configuration, new Graph(configuration.workload()), directory, knowledge, connection);
-  }
-
   int getIndex() {
     return configuration.index();
-  }
-
-  ClientOptions createClientOptions() {
-    return Clients.createOptions(configuration.endpoints());
   }
 
   HistoryWriter createHistoryWriter(String name) {

@@ -34,7 +34,7 @@ final class SubscriberHandler implements RoleHandler {
     settings = context.configuration().settings();
     history = context.createHistoryWriter("subscriber");
     samples = new SampleWriter<>(context.directory(), NoticeSample.FORMAT);
-    client = FactdClient.connect(context.createClientOptions());
+    client = FactdClient.connect(context.clientOptions());
     consumer = client.consume(Clients.getSubscriptionName(context.getIndex()), this::recordBatch);
     RoleContext.exitOnFailure(consumer.getTermination());
   }

@@ -102,7 +102,7 @@ final class WorkerHandler implements RoleHandler {
 
   private Worker startWorker() {
     var builder =
-        Worker.builder(context.createClientOptions())
+        Worker.builder(context.clientOptions())
             .name("bench-worker-" + context.getIndex())
             .slots(pool.computeSlotsPerProcess())
             .leaseDuration(Duration.ofMillis(pool.leaseMillis()))

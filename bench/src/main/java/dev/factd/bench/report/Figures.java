@@ -18,6 +18,10 @@ public final class Figures {
     return round(dividend / divisor);
   }
 
+  public static @Nullable Double divideCount(long count, double divisor) {
+    return divide((double) count, divisor);
+  }
+
   static @Nullable Double toMillis(double nanos) {
     return round(nanos / 1e6);
   }

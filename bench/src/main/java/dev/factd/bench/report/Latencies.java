@@ -49,14 +49,16 @@ final class Latencies {
   }
 
   @Nullable Double getPercentileMillis(double percentile) {
-    return getCount() == 0 ? null : Figures.divide(micros.getValueAtPercentile(percentile), 1000);
+    return getCount() == 0
+        ? null
+        : Figures.divideCount(micros.getValueAtPercentile(percentile), 1000);
   }
 
   ObjectNode toJson(double seconds) {
     return JsonNodeFactory.instance
         .objectNode()
         .put("count", getCount())
-        .put("achieved_per_s", Figures.divide(getAnsweredCount(), seconds))
+        .put("achieved_per_s", Figures.divideCount(getAnsweredCount(), seconds))
         .put("p50_ms", getPercentileMillis(50))
         .put("p99_ms", getPercentileMillis(99))
         .put("p999_ms", getPercentileMillis(99.9))
@@ -65,7 +67,8 @@ final class Latencies {
   }
 
   ObjectNode toLookupJson(double seconds) {
-    return toJson(seconds).put("valid_fraction", Figures.divide(validCount, getCount()));
+    return toJson(seconds)
+        .put("valid_fraction", Figures.divideCount(validCount, (double) getCount()));
   }
 
   private void addRequest(long nanos, boolean isRefused) {

@@ -1,7 +1,7 @@
 package dev.factd.bench.run;
 
-import dev.factd.bench.Clients;
 import dev.factd.bench.graph.Family;
+import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +29,8 @@ final class Batches implements AutoCloseable {
   private final List<FactdClient> clients;
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
 
-  Batches(List<String> endpoints) {
-    clients =
-        IntStream.range(0, CLIENT_COUNT)
-            .mapToObj(_ -> FactdClient.connect(Clients.createOptions(endpoints)))
-            .toList();
+  Batches(ClientOptions options) {
+    clients = IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> FactdClient.connect(options)).toList();
   }
 
   /** {@code payloadBytes} estimates what each key adds to a request or response, beside itself. */

@@ -1,10 +1,12 @@
 package dev.factd.bench.run;
 
 import com.google.common.net.HostAndPort;
+import dev.factd.bench.Credentials;
 import dev.factd.bench.participant.ParticipantCommand;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How to run a workload. A picocli mixin; code may also set the fields before the run. */
@@ -20,6 +22,8 @@ public final class BenchOptions {
       paramLabel = "HOST:PORT",
       description = "Use this empty cluster instead of starting one. Node faults are skipped.")
   public List<String> endpoints = List.of();
+
+  @Mixin public Credentials credentials = new Credentials();
 
   @Option(
       names = "--listen",

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 
 /** Runs a workload from the start of the cluster to the report, on the calling thread. */
 public final class BenchRunner {
@@ -119,7 +120,7 @@ public final class BenchRunner {
     run.getParticipants().startAll();
   }
 
-  private void loadGraph() throws InterruptedException, NoProgressException {
+  private void loadGraph() throws InterruptedException, TimeoutException {
     int factCount = run.getGraph().getFactCount();
     run.printProgress("loading %,d facts", factCount);
     long startNanos = System.nanoTime();
@@ -138,7 +139,7 @@ public final class BenchRunner {
     try {
       run.getMonitor().waitUntilConverged("convergence");
       return true;
-    } catch (NoProgressException e) {
+    } catch (TimeoutException e) {
       run.printProgress("%s", e.getMessage());
       return false;
     }

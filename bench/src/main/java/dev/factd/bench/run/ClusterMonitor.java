@@ -1,10 +1,10 @@
 package dev.factd.bench.run;
 
-import dev.factd.bench.Clients;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -24,8 +24,7 @@ final class ClusterMonitor implements AutoCloseable {
 
   ClusterMonitor(Run run) {
     this.run = run;
-    client =
-        FactdClient.connect(Clients.createOptions(run.getEndpoints()).withTimeout(STATUS_TIMEOUT));
+    client = FactdClient.connect(run.createClientOptions().withTimeout(STATUS_TIMEOUT));
   }
 
   ClusterProgress fetchProgress() {
@@ -41,7 +40,7 @@ final class ClusterMonitor implements AutoCloseable {
 
   /** Returns the first progress that satisfies {@code condition}, or throws if progress stops. */
   ClusterProgress waitUntil(String phase, Predicate<ClusterProgress> condition)
-      throws InterruptedException, NoProgressException {
+      throws InterruptedException, TimeoutException {
     String lastCounts = "";
     long lastChangeNanos = System.nanoTime();
     while (true) {
@@ -54,7 +53,7 @@ final class ClusterMonitor implements AutoCloseable {
         lastCounts = counts;
         lastChangeNanos = System.nanoTime();
       } else if (System.nanoTime() - lastChangeNanos > PROGRESS_TIMEOUT.toNanos()) {
-        throw new NoProgressException(
+        throw new TimeoutException(
             "%s: no progress for %d s: %s".formatted(phase, PROGRESS_TIMEOUT.toSeconds(), counts));
       }
       printPeriodically(phase, progress);
@@ -63,8 +62,7 @@ final class ClusterMonitor implements AutoCloseable {
   }
 
   /** Waits until every fact is VALID and every subscriber has acknowledged every notice. */
-  ClusterProgress waitUntilConverged(String phase)
-      throws InterruptedException, NoProgressException {
+  ClusterProgress waitUntilConverged(String phase) throws InterruptedException, TimeoutException {
     int factCount = run.getGraph().getFactCount();
     long revision = run.getWriter().getLastRevision();
     return waitUntil(
@@ -73,7 +71,7 @@ final class ClusterMonitor implements AutoCloseable {
   }
 
   /** Uses the open connections, so that a fault on the leader starts on schedule. */
-  int waitForRootLeader() throws InterruptedException, NoProgressException {
+  int waitForRootLeader() throws InterruptedException, TimeoutException {
     return waitUntil("election", progress -> progress.findRootLeader().isPresent())
         .findRootLeader()
         .orElseThrow();

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 /** The statuses of the nodes that answered, and the newest leader's status of each shard. */
 record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   static ClusterProgress fromStatuses(List<NodeStatus> nodes) {
-    Comparator<ShardStatus> byTerm = Comparator.comparing(shard -> shard.getReplica().getTerm());
+    Comparator<ShardStatus> byTerm =
+        Comparator.comparingLong(shard -> shard.getReplica().getTerm());
     var leadersByShard =
         nodes.stream()
             .flatMap(node -> node.getShardsList().stream())

@@ -1,7 +1,6 @@
 package dev.factd.bench.run;
 
 import com.google.common.base.Throwables;
-import dev.factd.bench.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
@@ -39,7 +38,7 @@ public final class EvidenceWriter implements AutoCloseable {
   EvidenceWriter(Run run) {
     this.run = run;
     graph = run.getGraph();
-    client = FactdClient.connect(Clients.createOptions(run.getEndpoints()));
+    client = FactdClient.connect(run.createClientOptions());
   }
 
   /** Gives the records new values in one write, and adds it to the run's measurements. */

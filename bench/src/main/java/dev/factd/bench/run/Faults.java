@@ -111,10 +111,10 @@ public final class Faults {
   public void recordRejoin(String type, List<Integer> nodeIds, Interval interval)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + REJOIN_TIMEOUT.toNanos();
-    boolean hasRejoined;
-    while (!(hasRejoined = nodeIds.stream().allMatch(this::isReady))
-        && System.nanoTime() < deadlineNanos) {
+    boolean hasRejoined = nodeIds.stream().allMatch(this::isReady);
+    while (!hasRejoined && System.nanoTime() < deadlineNanos) {
       Thread.sleep(POLL_INTERVAL);
+      hasRejoined = nodeIds.stream().allMatch(this::isReady);
     }
     run.getMeasurements()
         .nodeFaults

@@ -17,7 +17,7 @@ final class FinalStateReader {
 
   /** Returns false if the cluster refused a read. */
   static boolean recordFinalState(Run run) throws InterruptedException, ExecutionException {
-    try (Batches batches = new Batches(run.getEndpoints())) {
+    try (Batches batches = new Batches(run.createClientOptions())) {
       for (Family family : run.getGraph().getEvidenceFamilies()) {
         batches.processFamily(
             family,

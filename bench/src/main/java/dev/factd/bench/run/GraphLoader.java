@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 
 /** The initial load, through the define, claim and commit path. Runs on the run's thread. */
 final class GraphLoader {
@@ -31,14 +32,14 @@ final class GraphLoader {
   void requireEmptyCluster(ClusterProgress progress) {
     long recordCount = progress.nodes().getFirst().getEvidenceCount();
     if (progress.sumFacts() > 0 || recordCount > 0) {
-      throw new IllegalStateException(
+      throw new IllegalArgumentException(
           "The cluster must be empty, but holds %d facts and %d evidence records"
               .formatted(progress.sumFacts(), recordCount));
     }
   }
 
   void createSubscriptions() {
-    try (FactdClient client = FactdClient.connect(Clients.createOptions(run.getEndpoints()))) {
+    try (FactdClient client = FactdClient.connect(run.createClientOptions())) {
       for (int index = 0; index < run.getWorkload().subscriberCount(); index++) {
         client.subscribe(Clients.getSubscriptionName(index), "");
         run.getHistory().append(new Event.Subscription(index, System.nanoTime()));
@@ -47,7 +48,7 @@ final class GraphLoader {
   }
 
   /** Returns when every fact is VALID. Workers commit while later facts are still being defined. */
-  void loadGraph() throws InterruptedException, NoProgressException {
+  void loadGraph() throws InterruptedException, TimeoutException {
     Future<?> requests = run.startThread("bench-load", _ -> sendRequests());
     run.getMonitor()
         .waitUntil(
@@ -60,7 +61,7 @@ final class GraphLoader {
 
   private void sendRequests() throws InterruptedException, ExecutionException {
     EvidenceWriter writer = run.getWriter();
-    try (Batches batches = new Batches(run.getEndpoints())) {
+    try (Batches batches = new Batches(run.createClientOptions())) {
       for (Family family : graph.getEvidenceFamilies()) {
         batches.processFamily(
             family,

@@ -58,13 +58,16 @@ final class ParticipantLink {
   }
 
   /** Returns after {@link #close}, and throws if the connection ends otherwise. */
-  void receiveMessages(Consumer<Message.KnownNotices> noticeListener) throws IOException {
+  void receiveMessages(
+      Consumer<Message.KnownNotices> noticeListener, Consumer<String> failureListener)
+      throws IOException {
     try {
       while (true) {
         switch (connection.receiveMessage()) {
           case Message.Done done -> completeRequest(done.count());
           case Message.Heartbeat heartbeat -> updateClockOffset(heartbeat.sendNanos());
           case Message.KnownNotices notices -> noticeListener.accept(notices);
+          case Message.LookupFailure failure -> failureListener.accept(failure.cause());
           case Message.FileChunk chunk -> appendChunk(chunk);
           case Message other ->
               throw new IOException("unexpected message " + other.getClass().getSimpleName());

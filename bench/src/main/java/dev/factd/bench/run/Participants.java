@@ -115,7 +115,7 @@ public final class Participants implements AutoCloseable {
 
   /** Starts or waits for all participants. */
   void startAll() throws IOException, InterruptedException {
-    run.startThread("bench-accept", _ -> acceptConnections());
+    var _ = run.startThread("bench-accept", _ -> acceptConnections());
     if (isLocal()) {
       for (Member member : members) {
         startProcess(member);
@@ -269,6 +269,7 @@ public final class Participants implements AutoCloseable {
         JavaProcess.builder(ParticipantCommand.class.getName(), logFile)
             .addJvmOptions(run.getOptions().participantJvmOptions)
             .addArguments(member.role.toString(), "--coordinator", address)
+            .addArguments(run.getOptions().credentials.listArguments())
             .addArguments("--index", Integer.toString(member.index))
             .addArguments("--history-directory", run.getHistoryDirectory().toString())
             .start();
@@ -300,7 +301,7 @@ public final class Participants implements AutoCloseable {
         }
         throw e;
       }
-      run.startThread("bench-control", _ -> serveConnection(socket));
+      var _ = run.startThread("bench-control", _ -> serveConnection(socket));
     }
   }
 
@@ -316,7 +317,9 @@ public final class Participants implements AutoCloseable {
       ParticipantLink link = member.link;
       try {
         if (link != null) {
-          link.receiveMessages(notices -> offerHints(Role.LOAD, notices));
+          link.receiveMessages(
+              notices -> offerHints(Role.LOAD, notices),
+              cause -> run.printProgress("%s: refused: %s", member.getName(), cause));
         }
       } catch (IOException e) {
         JavaProcess process = member.process;

@@ -126,12 +126,12 @@ final class PeakPhases {
                   });
     }
     run.getWriter().waitUntilIdle();
-    results.put("evidence_writes_per_s", Figures.divide(count.get(), window.getSeconds()));
+    results.put("evidence_writes_per_s", Figures.divideCount(count.get(), window.getSeconds()));
   }
 
   private void putRates(String name, long count, double seconds, double cpuSeconds) {
-    results.put(name + "_per_s", Figures.divide(count, seconds));
-    results.put(name + "_per_server_cpu_s", Figures.divide(count, cpuSeconds));
+    results.put(name + "_per_s", Figures.divideCount(count, seconds));
+    results.put(name + "_per_server_cpu_s", Figures.divideCount(count, cpuSeconds));
     run.printProgress("peak %s: %,.0f/s", name, count / seconds);
   }
 }

@@ -6,6 +6,7 @@ import dev.factd.bench.graph.Graph;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.HistoryWriter;
+import dev.factd.client.ClientOptions;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Topology;
@@ -38,7 +39,7 @@ public final class Run implements AutoCloseable {
   private final Measurements measurements = new Measurements();
   private final Closer resources = Closer.create();
   private final Thread owner = Thread.currentThread();
-  private final Set<Future<?>> threads = ConcurrentHashMap.newKeySet();
+  private final Set<FutureTask<?>> threads = ConcurrentHashMap.newKeySet();
   private final long creationNanos = System.nanoTime();
   private final HistoryWriter history;
   private final @Nullable LocalCluster cluster;
@@ -118,6 +119,10 @@ public final class Run implements AutoCloseable {
 
   public List<String> getEndpoints() {
     return cluster == null ? options.endpoints : cluster.getEndpoints();
+  }
+
+  public ClientOptions createClientOptions() {
+    return options.credentials.createClientOptions(getEndpoints());
   }
 
   /** The topology before the load. */

@@ -259,7 +259,7 @@ final class Scenario {
 
   /** Random targets differ from each other and from the other targets. */
   private List<Integer> resolveTargets(List<Event.Target> targets, SplittableRandom random)
-      throws InterruptedException, NoProgressException {
+      throws InterruptedException, TimeoutException {
     List<Integer> nodeIds = new ArrayList<>();
     int randomCount = 0;
     for (Event.Target target : targets) {

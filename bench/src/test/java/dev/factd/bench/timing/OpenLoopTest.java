@@ -1,0 +1,30 @@
+package dev.factd.bench.timing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OpenLoopTest {
+  @Test
+  void partitionSendsItsRequestsAndNeverEarly() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<Long> offsetNanos = new ArrayList<>();
+    OpenLoop.Sender sender =
+        (_, scheduledNanos) -> {
+          assertThat(System.nanoTime()).isGreaterThanOrEqualTo(scheduledNanos);
+          offsetNanos.add(scheduledNanos - startNanos);
+        };
+    long endNanos = startNanos + 7_000_000;
+
+    OpenLoop.runSchedules(
+        List.of(
+            new OpenLoop.Schedule(startNanos, endNanos, 1000, sender),
+            new OpenLoop.Schedule(startNanos, endNanos, 0, sender)),
+        1,
+        2);
+
+    assertThat(offsetNanos).containsExactly(1_000_000L, 3_000_000L, 5_000_000L);
+  }
+}

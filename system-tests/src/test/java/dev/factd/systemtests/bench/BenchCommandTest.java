@@ -1,0 +1,147 @@
+package dev.factd.systemtests.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.Resources;
+import dev.factd.cli.Main;
+import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code factd bench} on real processes. Asserts correctness, and never speed. */
+@Timeout(600)
+class BenchCommandTest {
+  private static final Path SMOKE = Path.of("../workloads/smoke.json");
+
+  @TempDir private Path directory;
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void smokeWorkloadConvergesWithoutViolation() throws Exception {
+    JsonNode report = runSuccessfully(SMOKE);
+
+    assertThat(report.at("/load/fact_count").asInt()).isEqualTo(25_000);
+    assertThat(report.at("/lookups/count").asInt()).isEqualTo(1800 * 15);
+    assertThat(report.at("/waiting_lookups/count").asInt()).isEqualTo(200 * 15);
+    assertThat(report.get("storms"))
+        .hasSize(2)
+        .allSatisfy(
+            storm -> {
+              assertThat(storm.get("stale_count").asInt()).isEqualTo(3000);
+              assertThat(storm.get("recovery_ms").asDouble()).isPositive();
+            });
+    assertThat(report.at("/churns/0/write_count").asInt()).isEqualTo(150);
+    assertThat(report.at("/faults/0/rejoin_ms").asDouble()).isPositive();
+    assertThat(report.get("timeline")).hasSize(15);
+    assertThat(directory.resolve("report.html")).content().contains("\"name\":\"smoke\"");
+  }
+
+  @Test
+  void everyEventTypeRuns() throws Exception {
+    JsonNode report = runSuccessfully(findAllEventsWorkload());
+
+    assertThat(report.get("faults").findValuesAsText("type"))
+        .containsExactlyInAnyOrder(
+            "partition", "pause_node", "partition", "rollback_node", "wipe_node");
+    assertThat(report.get("skipped_event_count").asInt()).isZero();
+  }
+
+  @Test
+  void peakPhasesReportEveryRate() throws Exception {
+    JsonNode report =
+        runSuccessfully(findAllEventsWorkload(), "--peak", "--peak-phase=3", "--load-generators=1");
+
+    assertThat(report.get("peak"))
+        .hasSize(5)
+        .allSatisfy(rate -> assertThat(rate.asDouble()).isPositive());
+  }
+
+  @Test
+  void separateCommandsUploadTheirHistories() throws Exception {
+    String address = "127.0.0.1:" + findFreePort();
+    List<JavaProcess> participants = new ArrayList<>();
+    try (LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).start()) {
+      for (String role : List.of("worker", "worker", "subscriber", "subscriber", "load")) {
+        participants.add(
+            JavaProcess.builder(Main.class.getName(), directory.resolve(role + ".log"))
+                .addArguments("bench", "join", role, "--coordinator", address)
+                .start());
+      }
+      cluster.waitUntilReady(Duration.ofMinutes(3));
+      String endpoints = "--endpoints=" + String.join(",", cluster.getEndpoints());
+
+      JsonNode report =
+          runSuccessfully(findAllEventsWorkload(), endpoints, "--listen", address, "--duration=4");
+
+      assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
+      assertThat(report.at("/storms/0/recovery_ms").asDouble()).isPositive();
+      assertThat(report.get("skipped_event_count").asInt()).isEqualTo(4);
+      for (JavaProcess participant : participants) {
+        assertThat(participant.waitForExit(Duration.ofMinutes(1))).isTrue();
+        assertThat(participant.getExitCode()).as(participant.readLogTail()).isZero();
+      }
+      assertThat(runBench(SMOKE, endpoints)).isNotZero();
+      assertThat(output.toString()).contains("The cluster must be empty");
+    } finally {
+      participants.forEach(JavaProcess::close);
+    }
+  }
+
+  @Test
+  void unknownFieldIsRefusedByName() throws Exception {
+    Path workload = directory.resolve("workload.json");
+    Files.writeString(workload, Files.readString(SMOKE).replace("lease_ms", "lease_millis"));
+
+    assertThat(runBench(workload)).isEqualTo(2);
+    assertThat(output.toString()).contains("workers.lease_millis: unknown field");
+  }
+
+  private JsonNode runSuccessfully(Path workload, String... options) throws IOException {
+    int exitStatus = runBench(workload, options);
+    assertThat(exitStatus).as(output.toString()).isZero();
+    JsonNode report = new JsonMapper().readTree(directory.resolve("report.json").toFile());
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("converged").asBoolean()).isTrue();
+    assertThat(report.get("checked_operation_count").asLong())
+        .isPositive()
+        .isEqualTo(report.get("operation_count").asLong());
+    return report;
+  }
+
+  private int runBench(Path workload, String... options) {
+    String[] arguments = {
+      "bench",
+      "--workload=" + workload,
+      "--report=" + directory.resolve("report.json"),
+      "--work-directory=" + directory,
+      "--warmup=1"
+    };
+    PrintWriter writer = new PrintWriter(output, true);
+    return Main.runCommand(writer, writer, ObjectArrays.concat(arguments, options, String.class));
+  }
+
+  private static Path findAllEventsWorkload() throws Exception {
+    return Path.of(Resources.getResource(BenchCommandTest.class, "all-events.json").toURI());
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
