@@ -68,6 +68,16 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <scope>test</scope>

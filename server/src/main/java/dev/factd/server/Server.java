@@ -1,6 +1,5 @@
 package dev.factd.server;
 
-import com.google.common.io.Closer;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.node.Node;
 import dev.factd.protocol.NodeInfo;
@@ -20,54 +19,58 @@ import dev.factd.server.security.NodeCredentials;
 import dev.factd.transport.Addresses;
 import dev.factd.transport.PeerTransport;
 import dev.factd.transport.TransportConfig;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Assembles a running node from its parts. */
-final class Server implements Closeable {
+/** Assembles a node from its parts, which live until the process ends. */
+final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
-  private final Closer closer = Closer.create();
   private final ServerOptions options;
   private final NodeInfo ownNode;
   private final InetAddress bindAddress;
+  private final @Nullable NodeCredentials credentials;
 
-  private Server(ServerOptions options) {
+  Server(ServerOptions options) throws IOException, GeneralSecurityException {
     this.options = options;
     ownNode = options.getOwnNode();
     bindAddress = options.resolveBindAddress();
-  }
-
-  /** Returns once all ports listen. The node then recovers in the background. */
-  static Server start(ServerOptions options) throws IOException, GeneralSecurityException {
-    Server server = new Server(options);
-    try {
-      server.startParts();
-    } catch (IOException | GeneralSecurityException e) {
-      server.close();
-      throw e;
-    }
-    return server;
-  }
-
-  private void startParts() throws IOException, GeneralSecurityException {
-    NodeCredentials credentials =
+    credentials =
         options.securityDirectory == null
             ? null
-            : closer.register(new NodeCredentials(options.securityDirectory, options.nodeId));
-    DataDirectory directory =
-        closer.register(
-            DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId));
-    EventLoops loops = closer.register(new EventLoops());
-    PeerTransport transport = createTransport(loops, credentials);
+            : new NodeCredentials(options.securityDirectory, options.nodeId);
+  }
+
+  /** Blocks while the node runs. If this throws, the process must exit. */
+  void run() throws IOException, GeneralSecurityException, InterruptedException {
+    try (DataDirectory directory =
+        DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId)) {
+      Node node = startNode(directory);
+      startClientInterfaces(node, directory.getPath());
+      LOG.info(
+          "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",
+          options.nodeId,
+          options.clusterId,
+          bindAddress.getHostAddress(),
+          credentials == null ? "without" : "with",
+          ownNode.getClientAddress(),
+          ownNode.getPeerAddress(),
+          options.httpPort == null ? "none" : options.httpPort);
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private Node startNode(DataDirectory directory) throws IOException {
+    EventLoops loops = new EventLoops();
+    PeerTransport transport = createTransport(loops);
     RaftConsensus consensus =
         new RaftConsensus(
             options.nodeId,
@@ -75,50 +78,38 @@ final class Server implements Closeable {
             transport,
             createRaftSettings(directory.getPath(), transport),
             FatalErrors::haltProcess);
-    closer.register(consensus::close);
     ServerEnvironment environment =
         new ServerEnvironment(loops, transport, consensus, directory.getScratchDirectory());
     NodeConfig config = options.createNodeConfig();
     Node node = new Node(config, environment);
-
     transport.start();
     environment.updatePeers(config.initialNodes());
     node.start();
     environment.deliverMessagesTo(node);
+    return node;
+  }
 
-    InetSocketAddress clientAddress = getBindAddress(ownNode.getClientAddress());
-    closer
-        .register(
-            credentials == null
-                ? new GrpcServer(clientAddress, node, Authorizer.ALLOW_ALL, null)
-                : new GrpcServer(
-                    clientAddress,
-                    node,
-                    credentials.getAuthorizer(),
-                    credentials.createGrpcContext()))
+  private void startClientInterfaces(Node node, Path dataDirectory)
+      throws IOException, GeneralSecurityException {
+    new GrpcServer(
+            getBindAddress(ownNode.getClientAddress()),
+            node,
+            credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
+            credentials == null ? null : credentials.createGrpcContext())
         .start();
     if (options.httpPort != null) {
-      HttpConfig httpConfig =
+      HttpConfig config =
           new HttpConfig(
               new InetSocketAddress(bindAddress, options.httpPort),
               options.getHttpHosts(),
               ownNode.getClientAddress(),
-              directory.getPath(),
+              dataDirectory,
               credentials);
-      closer.register(new HttpGateway(httpConfig, node));
+      new HttpGateway(config, node).start();
     }
-    LOG.info(
-        "Node {} of cluster {} listens on {} for clients of {} and peers of {}, {} TLS and tokens",
-        options.nodeId,
-        options.clusterId,
-        bindAddress.getHostAddress(),
-        ownNode.getClientAddress(),
-        ownNode.getPeerAddress(),
-        credentials == null ? "without" : "with");
   }
 
-  private PeerTransport createTransport(EventLoops loops, @Nullable NodeCredentials credentials)
-      throws IOException {
+  private PeerTransport createTransport(EventLoops loops) throws IOException {
     TransportConfig config =
         new TransportConfig(
             options.nodeId,
@@ -126,32 +117,24 @@ final class Server implements Closeable {
             getBindAddress(ownNode.getPeerAddress()),
             ownNode.getPeerAddress(),
             credentials == null ? null : credentials.createPeerTls());
-    return closer.register(new PeerTransport(config, loops.getNodeIoLoop()));
+    return new PeerTransport(config, loops.getNodeIoLoop());
   }
 
   private RaftSettings createRaftSettings(Path dataDirectory, PeerTransport transport) {
     AtomicBoolean isDiskFull = new AtomicBoolean();
     if (options.isFaultInjectionEnabled) {
-      closer.register(
+      var _ =
           new FaultFile(
               dataDirectory.resolveSibling("faults-" + options.nodeId + ".properties"),
               faults -> {
                 transport.injectFaults(faults.droppedNodeIds(), faults.delayNanos());
                 isDiskFull.set(faults.isDiskFull());
-              }));
+              });
     }
-    return RaftSettings.createDefault()
-        .withDiskFull(isDiskFull::get)
-        .withTrustedDisk(options.isDiskTrusted)
-        .withSurvivors(options.survivorIds);
+    return options.createRaftSettings().withDiskFull(isDiskFull::get);
   }
 
   private InetSocketAddress getBindAddress(String advertisedAddress) {
     return new InetSocketAddress(bindAddress, Addresses.parseAddress(advertisedAddress).getPort());
-  }
-
-  @Override
-  public void close() throws IOException {
-    closer.close();
   }
 }

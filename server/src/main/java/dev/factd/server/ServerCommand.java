@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,8 +35,8 @@ public final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.haltProcess(error));
-    try (Server _ = Server.start(options)) {
-      new CountDownLatch(1).await();
+    try {
+      new Server(options).run();
       return 0;
     } catch (IOException | GeneralSecurityException e) {
       // The message of a FileSystemException may be only a path.

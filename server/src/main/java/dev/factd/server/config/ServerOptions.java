@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.raft.RaftSettings;
 import dev.factd.transport.Addresses;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -98,6 +99,19 @@ public final class ServerOptions {
   long sweepIntervalMillis;
 
   @Option(
+      names = "--snapshot-log-bytes",
+      paramLabel = "N",
+      description =
+          "A group takes no snapshot before its log has this size. Default: ${DEFAULT-VALUE}.")
+  long snapshotLogBytes = RaftSettings.createDefault().minimumSnapshotLogBytes();
+
+  @Option(
+      names = "--snapshot-bytes-per-second",
+      paramLabel = "N",
+      description = "The node's rate of snapshot downloads. Default: ${DEFAULT-VALUE}.")
+  long snapshotBytesPerSecond = RaftSettings.createDefault().snapshotBytesPerSecond();
+
+  @Option(
       names = "--bind",
       paramLabel = "HOST",
       description =
@@ -133,7 +147,7 @@ public final class ServerOptions {
       names = "--trust-disk",
       description =
           "Recovery, for one start: rejoins without hearing from the other replicas. Loses acknowledged writes if this disk is old.")
-  public boolean isDiskTrusted;
+  boolean isDiskTrusted;
 
   @Option(
       names = "--force-members",
@@ -141,7 +155,7 @@ public final class ServerOptions {
       paramLabel = "ID",
       description =
           "Recovery from a lost majority, for one start of all listed nodes: every group drops its other members. May lose acknowledged writes.")
-  public Set<Integer> survivorIds = new HashSet<>();
+  Set<Integer> survivorIds = new HashSet<>();
 
   @Option(
       names = "--enable-fault-injection",
@@ -172,6 +186,7 @@ public final class ServerOptions {
       }
     }
     createNodeConfig();
+    createRaftSettings();
     resolveBindAddress();
   }
 
@@ -216,6 +231,14 @@ public final class ServerOptions {
         sweepIntervalMillis);
     return new NodeConfig(
         nodeId, foundingNodes, shards, replicas, outboxQuotaBytes, sweepIntervalMillis);
+  }
+
+  public RaftSettings createRaftSettings() {
+    return RaftSettings.createDefault()
+        .withMinimumSnapshotLogBytes(snapshotLogBytes)
+        .withSnapshotBytesPerSecond(snapshotBytesPerSecond)
+        .withTrustedDisk(isDiskTrusted)
+        .withSurvivors(survivorIds);
   }
 
   /** Returns the address of all listening sockets. */

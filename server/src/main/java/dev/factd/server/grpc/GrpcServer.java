@@ -59,8 +59,9 @@ public final class GrpcServer implements Closeable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .sslContext(sslContext)
-            .addService(new FactdService(node, ioLoops))
-            .addService(new HealthService(new HealthProbe(node)))
+            .addService(MalformedRequestInterceptor.wrapService(new FactdService(node, ioLoops)))
+            .addService(
+                MalformedRequestInterceptor.wrapService(new HealthService(new HealthProbe(node))))
             .addService(ProtoReflectionServiceV1.newInstance())
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();

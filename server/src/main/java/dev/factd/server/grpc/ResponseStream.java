@@ -72,7 +72,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     call.setOnReadyThreshold(MAX_MERGED_BYTES);
     call.setOnReadyHandler(this::sendUnsentResponses);
     call.setOnCancelHandler(this::closeSession);
-    // gRPC closes the call itself after a malformed request.
+    // An interceptor closes the call after a malformed request.
     call.setOnCloseHandler(this::closeSession);
     Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
     Session<Q> openedSession = sessionFactory.apply(this);

@@ -11,7 +11,6 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
-import java.io.Closeable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -19,7 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /** The HTTP port. Each request is checked, routed and answered on its own virtual thread. */
-public final class HttpGateway implements Closeable {
+public final class HttpGateway {
   private static final int BACKLOG = 1024;
 
   static {
@@ -35,10 +34,8 @@ public final class HttpGateway implements Closeable {
   private final HttpConfig config;
   private final List<Route> routes;
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
-  private final HttpServer server;
 
-  /** Starts to listen. */
-  public HttpGateway(HttpConfig config, NodeApi node) throws IOException, GeneralSecurityException {
+  public HttpGateway(HttpConfig config, NodeApi node) {
     this.config = config;
     routes =
         Stream.of(
@@ -47,7 +44,12 @@ public final class HttpGateway implements Closeable {
                 new MonitoringRoutes(config, node).getRoutes())
             .flatMap(List::stream)
             .toList();
+  }
+
+  /** Listens until the process ends. */
+  public void start() throws IOException, GeneralSecurityException {
     NodeCredentials credentials = config.credentials();
+    HttpServer server;
     if (credentials == null) {
       server = HttpServer.create();
     } else {
@@ -64,10 +66,6 @@ public final class HttpGateway implements Closeable {
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", this::handleExchange);
     server.start();
-  }
-
-  public int getPort() {
-    return server.getAddress().getPort();
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
@@ -121,10 +119,5 @@ public final class HttpGateway implements Closeable {
     String methods = candidates.stream().map(Route::method).collect(joining(", "));
     exchange.getResponseHeaders().set("Allow", methods);
     throw new HttpException(405, "INVALID_ARGUMENT", "the method must be one of " + methods);
-  }
-
-  @Override
-  public void close() {
-    server.stop(0);
   }
 }

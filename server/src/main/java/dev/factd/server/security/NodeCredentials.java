@@ -3,6 +3,7 @@ package dev.factd.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.transport.PeerTls;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.util.AdvancedTlsX509KeyManager;
@@ -11,7 +12,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,13 +21,11 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -37,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * The contents of a node's security directory. Its own thread reloads each file that changes; a
  * file that is invalid leaves its previous contents in effect. Thread-safe.
  */
-public final class NodeCredentials implements Closeable {
+public final class NodeCredentials {
   static final String CA_FILE = "ca.pem";
 
   /** One file holds the certificate chain and the key, so that they change together. */
@@ -46,7 +44,7 @@ public final class NodeCredentials implements Closeable {
   static final String TOKEN_HASH_FILE = "token-hashes";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
-  private static final long POLL_INTERVAL_MILLIS = 500;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final String PEER_PROTOCOL = "TLSv1.3";
 
   private interface Loader {
@@ -58,8 +56,7 @@ public final class NodeCredentials implements Closeable {
   private final TokenTable tokens = new TokenTable();
   private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
   private final AdvancedTlsX509TrustManager trustManager;
-  private final ScheduledExecutorService poller =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("credentials").factory());
+
   private final Map<String, String> loadedTexts = new HashMap<>();
   private final Map<String, String> loggedErrors = new HashMap<>();
   private List<X509Certificate> authorities = List.of();
@@ -77,9 +74,7 @@ public final class NodeCredentials implements Closeable {
     loadIfChanged(CA_FILE, this::loadAuthorities);
     loadIfChanged(IDENTITY_FILE, this::loadIdentity);
     loadIfChanged(TOKEN_HASH_FILE, tokens::loadHashes);
-    var _ =
-        poller.scheduleWithFixedDelay(
-            this::reloadFiles, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    Thread.ofPlatform().name("credentials").daemon().start(this::pollFiles);
   }
 
   public Authorizer getAuthorizer() {
@@ -123,10 +118,13 @@ public final class NodeCredentials implements Closeable {
     return context;
   }
 
-  private void reloadFiles() {
-    reloadFile(CA_FILE, this::loadAuthorities);
-    reloadFile(IDENTITY_FILE, this::loadIdentity);
-    reloadFile(TOKEN_HASH_FILE, tokens::loadHashes);
+  private void pollFiles() {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      reloadFile(CA_FILE, this::loadAuthorities);
+      reloadFile(IDENTITY_FILE, this::loadIdentity);
+      reloadFile(TOKEN_HASH_FILE, tokens::loadHashes);
+    }
   }
 
   private void reloadFile(String name, Loader loader) {
@@ -177,10 +175,5 @@ public final class NodeCredentials implements Closeable {
     keyManager.updateIdentityCredentials(
         chain.toArray(X509Certificate[]::new), Pem.parsePrivateKey(text));
     expiry = chain.getFirst().getNotAfter().toInstant();
-  }
-
-  @Override
-  public void close() {
-    poller.close();
   }
 }

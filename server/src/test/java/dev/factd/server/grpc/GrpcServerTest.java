@@ -35,6 +35,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests streaming, flow control and error mapping against scripted handlers. */
-@Timeout(60)
+@Timeout(30)
 final class GrpcServerTest {
   private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1 << 20]);
 
@@ -88,7 +89,11 @@ final class GrpcServerTest {
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     server =
-        new GrpcServer(new InetSocketAddress("127.0.0.1", 0), node, Authorizer.ALLOW_ALL, null);
+        new GrpcServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            node,
+            Authorizer.ALLOW_ALL,
+            null);
     server.start();
     channel =
         Grpc.newChannelBuilderForAddress(
@@ -173,6 +178,7 @@ final class GrpcServerTest {
   @Test
   void keepsTheOrderOfEachSendingThreadInBoundedMessages() throws Exception {
     var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
     ByteString parameters = LARGE_VALUE.substring(0, 1_000);
     int threadCount = 4;
     int leaseCount = 5_000;
@@ -231,8 +237,9 @@ final class GrpcServerTest {
   }
 
   @Test
-  void endsAStreamWhoseUnreadResponsesExceedTheBound() {
+  void endsAStreamWhoseUnreadResponsesExceedTheBound() throws Exception {
     var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
     for (long index = 0;
         index < 2 * ResponseStream.MAX_UNSENT_BYTES / LARGE_VALUE.size();
         index++) {
@@ -243,8 +250,9 @@ final class GrpcServerTest {
   }
 
   @Test
-  void closesTheSessionWhenTheClientCancels() {
+  void closesTheSessionWhenTheClientCancels() throws Exception {
     var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
     workSink.join();
     call.cancel("test", null);
     assertThat(isSessionClosed.join()).isTrue();
@@ -262,7 +270,8 @@ final class GrpcServerTest {
     // Field 1 of a WorkRequest is a message, and this one is truncated.
     call.write(BytesValue.of(ByteString.copyFrom(new byte[] {0x0a, 0x7f})));
     assertThat(isSessionClosed.join()).isTrue();
-    assertThatThrownBy(() -> readAll(call)).isInstanceOf(io.grpc.StatusException.class);
+    assertThatThrownBy(() -> readAll(call))
+        .hasMessageStartingWith("INVALID_ARGUMENT: malformed request");
   }
 
   @Test

@@ -1,0 +1,256 @@
+package dev.factd.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
+import dev.factd.launcher.JavaProcess;
+import dev.factd.protocol.Limits;
+import dev.factd.worker.Worker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Uses the HTTP API of node 0 in a plaintext cluster of three processes. */
+@Timeout(120)
+final class HttpApiTest {
+  private static TestCluster cluster;
+  private static Worker worker;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 3);
+    cluster.startAllNodes();
+    worker =
+        Worker.builder(cluster.createClientOptions())
+            .register(
+                "copy",
+                context ->
+                    context
+                        .readEvidence(context.getParameters().toStringUtf8())
+                        .orElse(ByteString.EMPTY))
+            .start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    try (TestCluster _ = cluster) {
+      worker.close();
+    }
+  }
+
+  @Test
+  void writesReadsAndDeletesEvidence() throws Exception {
+    String path = "/v1/evidence/rate/%E2%82%AC+1";
+    long version = sendJson(200, "PUT", path + "?version=0", "1.08").get("revision").asLong();
+    assertThat(sendJson(200, "GET", path, ""))
+        .hasToString("{\"key\":\"rate/€+1\",\"version\":" + version + ",\"value\":\"1.08\"}");
+    assertThat(sendJson(409, "PUT", path + "?version=0", "2").get("outcome").asText())
+        .isEqualTo("CONDITION_FAILED");
+    assertThat(sendJson(200, "GET", "/v1/evidence?prefix=rate/", "").get("records")).hasSize(1);
+    sendJson(200, "DELETE", path + "?max_hold_ms=0&version=" + version, "");
+    sendJson(404, "GET", path, "");
+  }
+
+  @Test
+  void carriesBinaryAndLargeValues() throws Exception {
+    sendJson(200, "POST", "/v1/write", "{'changes':[{'put':{'key':'bin','value_base64':'/wA='}}]}");
+    assertThat(
+            sendJson(200, "POST", "/v1/get", "{'keys':['bin']}")
+                .at("/records/0/value_base64")
+                .asText())
+        .isEqualTo("/wA=");
+    String value = "x".repeat(Limits.MAX_VALUE_BYTES);
+    sendJson(200, "PUT", "/v1/evidence/large", value);
+    assertThat(sendJson(200, "GET", "/v1/evidence/large", "").get("value").asText())
+        .isEqualTo(value);
+    sendJson(413, "PUT", "/v1/evidence/large", value + value);
+  }
+
+  @Test
+  void definesLooksUpAndExplainsFacts() throws Exception {
+    sendJson(200, "PUT", "/v1/evidence/price", "42");
+    sendJson(200, "PUT", "/v1/facts/quote", "{'function':'copy','parameters':'price'}");
+    sendJson(409, "PUT", "/v1/facts/quote", "{'function':'other'}");
+    sendJson(200, "POST", "/v1/define", "{'definitions':[{'key':'unserved','function':'other'}]}");
+    assertThat(sendJson(200, "GET", "/v1/facts/quote?wait_ms=60000", "").get("value").asText())
+        .isEqualTo("42");
+    JsonNode results =
+        sendJson(200, "POST", "/v1/lookup", "{'keys':['unserved','quote','absent']}")
+            .get("results");
+    assertThat(results.findValuesAsText("status")).containsExactly("STALE", "VALID", "NOT_FOUND");
+    assertThat(results.get(0).has("value")).isFalse();
+    JsonNode explanation = sendJson(200, "GET", "/v1/explain/quote", "");
+    assertThat(explanation.at("/direct_inputs/0/key").asText()).isEqualTo("price");
+    assertThat(
+            sendJson(200, "GET", "/v1/facts?prefix=quote&shard=" + explanation.get("shard"), "")
+                .get("facts"))
+        .hasSize(1);
+    sendJson(200, "DELETE", "/v1/facts/quote", "");
+    sendJson(404, "GET", "/v1/facts/quote", "");
+  }
+
+  @Test
+  void repeatsTheNoticesOfAllShardsUntilTheyAreAcknowledged() throws Exception {
+    sendJson(404, "GET", "/v1/notices/audit", "");
+    sendJson(200, "PUT", "/v1/subscriptions/audit?prefix=audit/", "");
+    int factCount = 20;
+    for (int index = 0; index < factCount; index++) {
+      sendJson(200, "PUT", "/v1/facts/audit/" + index, "{'function':'copy','parameters':'a'}");
+    }
+    try (Stream<String> lines = openNotices()) {
+      assertThat(readNotices(lines, factCount)).containsOnlyKeys(0, 1, 2);
+    }
+    try (Stream<String> lines = openNotices()) {
+      Map<Integer, Long> lastVersions = readNotices(lines, factCount);
+      sendJson(409, "POST", "/v1/acknowledgements/audit", "{'shard':0,'version':1000000}");
+      for (Map.Entry<Integer, Long> entry : lastVersions.entrySet()) {
+        sendJson(
+            202,
+            "POST",
+            "/v1/acknowledgements/audit",
+            "{'shard':%d,'version':%d}".formatted(entry.getKey(), entry.getValue()));
+      }
+      TestCluster.createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          readAllStatuses()
+                              .flatMap(status -> status.findValuesAsText("lag_count").stream()))
+                      .containsExactly("0", "0", "0"));
+    }
+    sendJson(200, "DELETE", "/v1/subscriptions/audit", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          400 | GET   | /v1/facts/a?wait=1    | ""          | unknown query parameter 'wait'
+          400 | GET   | /v1/facts/a?wait_ms=x | ""          | wait_ms must be an unsigned
+          400 | GET   | /v1/facts/%FF         | ""          | not valid UTF-8
+          400 | GET   | /v1/facts/            | ""          | key
+          400 | POST  | /v1/lookup            | {           | not valid JSON
+          400 | PUT   | /v1/facts/a           | {'key':'b'} | differs from the key in the path
+          404 | GET   | /v2/facts             | ""          | unknown path
+          405 | PATCH | /v1/evidence/a        | ""          | GET, PUT, DELETE
+          """)
+  void namesTheCauseOfAnError(
+      int statusCode, String method, String path, String body, String expectedMessage)
+      throws Exception {
+    assertThat(sendJson(statusCode, method, path, body).get("message").asText())
+        .contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "403, Origin, https://example.com",
+    "403, Origin, null",
+    "403, Sec-Fetch-Site, cross-site",
+    "415, Content-Type, text/plain"
+  })
+  void refusesWhatAWebPageCanSend(int statusCode, String header, String value) throws Exception {
+    String body = "{\"changes\":[{\"put\":{\"key\":\"forged\"}}]}";
+    HttpResponse<String> response =
+        cluster.sendRequest(
+            cluster.createRequest(0, "POST", "/v1/write", body).setHeader(header, value));
+    assertThat(response.statusCode()).isEqualTo(statusCode);
+    assertThat(response.headers().firstValue("Access-Control-Allow-Origin")).isEmpty();
+    sendJson(404, "GET", "/v1/evidence/forged", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "403, example.com:80",
+    "403, localhost.example.com",
+    "200, LOCALHOST:1",
+    "200, [::1]:1"
+  })
+  void checksTheHostHeader(int statusCode, String host) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      String request =
+          "GET /v1/topology HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 " + statusCode);
+    }
+  }
+
+  @Test
+  void servesProbesAndMetrics() throws Exception {
+    assertThat(sendJson(200, "GET", "/livez", "").has("status")).isTrue();
+    assertThat(cluster.sendRequest(cluster.createRequest(0, "GET", "/metrics", "")).body())
+        .contains("factd_replica_applied_index{group=\"shard-2\"}", "jvm_memory_used_bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node-0, is locked by another process", "other, cannot listen for peers"})
+  void aSecondProcessOfANodeExits(String dataDirectoryName, String expectedMessage)
+      throws Exception {
+    JavaProcess process = cluster.startNode(0, dataDirectoryName);
+    assertThat(process.waitForExit(Duration.ofSeconds(60))).isTrue();
+    assertThat(process.getExitCode()).isEqualTo(1);
+    assertThat(process.readLogTail()).contains(expectedMessage).doesNotContain("\tat ");
+  }
+
+  private static Stream<JsonNode> readAllStatuses() throws Exception {
+    Stream.Builder<JsonNode> statuses = Stream.builder();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      statuses.add(
+          new JsonMapper()
+              .readTree(
+                  cluster
+                      .sendRequest(cluster.createRequest(nodeId, "GET", "/v1/status", ""))
+                      .body()));
+    }
+    return statuses.build();
+  }
+
+  private static Stream<String> openNotices() throws Exception {
+    return cluster.openStream(cluster.createRequest(0, "GET", "/v1/notices/audit", ""));
+  }
+
+  /**
+   * Reads until {@code keyCount} distinct keys have come, and returns each shard's last version.
+   */
+  private static Map<Integer, Long> readNotices(Stream<String> lines, int keyCount)
+      throws IOException {
+    Iterator<String> events = lines.filter(line -> line.startsWith("data: ")).iterator();
+    Set<String> keys = new HashSet<>();
+    Map<Integer, Long> lastVersions = new HashMap<>();
+    while (keys.size() < keyCount) {
+      JsonNode batch = new JsonMapper().readTree(events.next().substring("data: ".length()));
+      keys.addAll(batch.findValuesAsText("key"));
+      lastVersions.put(batch.get("shard").asInt(), batch.get("last_version").asLong());
+    }
+    return lastVersions;
+  }
+
+  private static JsonNode sendJson(int expectedStatusCode, String method, String path, String body)
+      throws Exception {
+    HttpResponse<String> response =
+        cluster.sendRequest(cluster.createRequest(0, method, path, body.replace('\'', '"')));
+    assertThat(response.statusCode()).as(response::body).isEqualTo(expectedStatusCode);
+    return new JsonMapper().readTree(response.body());
+  }
+}

@@ -1,0 +1,183 @@
+package dev.factd.server;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.factd.client.ClientOptions;
+import dev.factd.launcher.JavaProcess;
+import dev.factd.server.security.GenerateCredentialsCommand;
+import io.grpc.util.AdvancedTlsX509TrustManager;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.awaitility.core.ConditionFactory;
+import picocli.CommandLine;
+
+/** Node processes on loopback, with HTTP, and a client for it. */
+public final class TestCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  private final Path directory;
+  private final int nodeCount;
+  private final List<Integer> ports = new ArrayList<>();
+  private final List<JavaProcess> processes = new ArrayList<>();
+  private SSLContext sslContext;
+  private HttpClient httpClient = HttpClient.newHttpClient();
+
+  TestCluster(Path directory, int nodeCount) throws IOException {
+    this.directory = directory;
+    this.nodeCount = nodeCount;
+    while (ports.size() < 3 * nodeCount) {
+      int port = findFreePort();
+      if (!ports.contains(port)) {
+        ports.add(port);
+      }
+    }
+  }
+
+  /** The entry point of a node process. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new ServerCommand()).execute(arguments));
+  }
+
+  static ConditionFactory createWait() {
+    return await().atMost(Duration.ofSeconds(60)).pollInSameThread().ignoreExceptions();
+  }
+
+  /** Nodes that start after this call use TLS and tokens. */
+  void enableSecurity() throws IOException, GeneralSecurityException {
+    generateCredentials("credentials", "--nodes", formatNodes());
+    AdvancedTlsX509TrustManager trustManager = AdvancedTlsX509TrustManager.newBuilder().build();
+    trustManager.updateTrustCredentials(getCredential("ca.pem").toFile());
+    sslContext = SSLContext.getInstance("TLS");
+    sslContext.init(null, new TrustManager[] {trustManager}, null);
+    httpClient = HttpClient.newBuilder().sslContext(sslContext).build();
+  }
+
+  void generateCredentials(String directoryName, String... flags) {
+    String[] arguments =
+        Stream.concat(
+                Stream.of("--directory", directory.resolve(directoryName).toString()),
+                Stream.of(flags))
+            .toArray(String[]::new);
+    assertThat(
+            new CommandLine(new GenerateCredentialsCommand())
+                .setOut(new PrintWriter(Writer.nullWriter()))
+                .execute(arguments))
+        .isZero();
+  }
+
+  void startAllNodes() throws IOException {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      startNode(nodeId, "node-" + nodeId);
+    }
+    IntStream.range(0, nodeCount).forEach(this::waitUntilReady);
+  }
+
+  JavaProcess startNode(int nodeId, String dataDirectoryName) throws IOException {
+    JavaProcess.Builder builder =
+        JavaProcess.builder(
+                TestCluster.class.getName(),
+                directory.resolve("process-" + processes.size() + ".log"))
+            .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes(), "--shards", "3")
+            .addArguments("--data-directory", directory.resolve(dataDirectoryName).toString())
+            .addArguments("--http-port", "" + getHttpPort(nodeId));
+    if (sslContext != null) {
+      builder.addArguments("--security-directory", getCredential("node-" + nodeId).toString());
+    }
+    processes.add(builder.start());
+    return processes.getLast();
+  }
+
+  void waitUntilReady(int nodeId) {
+    createWait()
+        .until(() -> sendRequest(createRequest(nodeId, "GET", "/readyz", "")).statusCode() == 200);
+  }
+
+  /** Processes are numbered in the order of their start. */
+  String readLog(int processIndex) throws IOException {
+    return Files.readString(directory.resolve("process-" + processIndex + ".log"));
+  }
+
+  Path getCredential(String name) {
+    return directory.resolve("credentials").resolve(name);
+  }
+
+  String readToken(String name) throws IOException {
+    return Files.readString(getCredential(name + ".token")).strip();
+  }
+
+  SSLContext getSslContext() {
+    return sslContext;
+  }
+
+  int getClientPort(int nodeId) {
+    return ports.get(3 * nodeId);
+  }
+
+  int getPeerPort(int nodeId) {
+    return ports.get(3 * nodeId + 1);
+  }
+
+  int getHttpPort(int nodeId) {
+    return ports.get(3 * nodeId + 2);
+  }
+
+  ClientOptions createClientOptions() {
+    return ClientOptions.of(HOST + ":" + getClientPort(0))
+        .withCaFile(sslContext == null ? null : getCredential("ca.pem"));
+  }
+
+  HttpRequest.Builder createRequest(int nodeId, String method, String path, String body) {
+    String scheme = sslContext == null ? "http" : "https";
+    return HttpRequest.newBuilder(
+            URI.create(scheme + "://" + HOST + ":" + getHttpPort(nodeId) + path))
+        .version(HttpClient.Version.HTTP_1_1)
+        .header("Content-Type", "application/json")
+        .method(method, HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  HttpResponse<String> sendRequest(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  Stream<String> openStream(HttpRequest.Builder request) throws IOException, InterruptedException {
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofLines()).body();
+  }
+
+  String formatNodes() {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(id -> "%d=%s:%d:%d".formatted(id, HOST, getClientPort(id), getPeerPort(id)))
+        .collect(joining(","));
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+    processes.forEach(JavaProcess::kill);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.factd.server.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import dev.factd.protocol.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+final class MetricsExporterTest {
+  private static final String STATUS =
+      """
+      is_ready: true total_held_ms: 1500 root { applied_index: 9 }
+      shards { shard: 2 outbox_bytes: 70 outbox_quota_bytes: 100
+        leader { stale_count: 12 blocking_subscription: "audit"
+          rejection_counts { key: "OUTCOME_LEASE_EXPIRED" value: 3 }
+          functions { function: "say \\"hi\\"\\n" stale_count: 5 oldest_stale_ms: 250 }
+          subscriptions { name: "audit" lag_count: 40 } } }
+      shards { shard: 3 }
+      """;
+
+  @Test
+  void rendersTheStatusWithEscapedLabels() throws IOException {
+    assertThat(renderMetrics().lines())
+        .contains(
+            "factd_ready 1.0",
+            "factd_write_hold_seconds_total 1.5",
+            "factd_replica_applied_index{group=\"root\"} 9.0",
+            "factd_outbox_bytes{shard=\"2\"} 70.0",
+            "factd_repair_backlog{shard=\"2\"} 12.0",
+            "factd_rejections_total{cause=\"LEASE_EXPIRED\",shard=\"2\"} 3.0",
+            "factd_oldest_stale_seconds{function=\"say \\\"hi\\\"\\n\",shard=\"2\"} 0.25",
+            "factd_subscription_lag{shard=\"2\",subscription=\"audit\"} 40.0",
+            "factd_subscription_blocking{shard=\"2\",subscription=\"audit\"} 1.0",
+            "factd_certificate_expiry_timestamp_seconds 60.0")
+        .noneMatch(line -> line.startsWith("factd_repair_backlog{shard=\"3\""));
+  }
+
+  @Test
+  void alertsUseExportedMetricsAndTheManualListsAll() throws IOException {
+    List<String> exportedNames = findMetricNames(renderMetrics());
+    assertThat(findMetricNames(Files.readString(Path.of("../packaging/alerts.yml"))))
+        .isNotEmpty()
+        .isSubsetOf(exportedNames);
+    assertThat(findMetricNames(Files.readString(Path.of("../docs/monitoring.md"))))
+        .hasSameElementsAs(exportedNames);
+  }
+
+  private static List<String> findMetricNames(String text) {
+    return Pattern.compile("factd_[a-z_]+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+
+  private static String renderMetrics() throws IOException {
+    return MetricsExporter.renderMetrics(
+        TextFormat.parse(STATUS, NodeStatus.class), Path.of("."), Instant.ofEpochSecond(60));
+  }
+}
