@@ -16,7 +16,7 @@ public final class Clients {
 
   private Clients() {}
 
-  static ClientOptions createOptions(List<String> endpoints) {
+  public static ClientOptions createOptions(List<String> endpoints) {
     return ClientOptions.of(endpoints)
         .withTimeout(REQUEST_TIMEOUT)
         .withMaxPendingCount(MAX_PENDING_COUNT);
