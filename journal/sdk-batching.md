@@ -80,13 +80,21 @@ would get twelve times that. So the busiest shard gets its share of the target, 
 | Load average about 30, right after a storm with no compute | 3.51 / 3.05 s | 18,187 |
 | The next two storms | 3.26 / 3.02 s, 3.06 / 2.99 s | 0, 0 |
 | With the change below, load average about 60 | 9.28 / 3.39 s, 6.26 / 3.30 s, 5.17 / 3.17 s | 83, 27, 0 |
+| The same, load average 60 to 80 | 4.92 / 3.21 s, 4.28 / 3.16 s, 3.38 / 3.07 s | 0, 0, 0 |
 
 The first row showed a second wrong guess: an idle worker kept the prefetch of its last, fast function, took far too many leases and
-released them. An idle worker now offers at most six leases a slot, and doubles from there. The times of the third row are those of
-a machine with twice as many runnable threads as cores; only its last column compares with the first.
+released them. An idle worker now offers at most six leases a slot, and doubles from there. The times of the last two rows are those of
+a machine with twice as many runnable threads as cores; only their last column compares with the first row.
 
 ## Lookups on real nodes
 
 At 60,000 a second and load average about 30, three windows of 4 s had p50 0.63, 0.60 and 0.51 ms, and p99 2.65, 15.76 and 1.51 ms.
-Three saturating client processes reached 620,000 a second in all at load average 60. Neither target was shown on this machine.
+Three saturating client processes reached 620,000 and 2,125,000 a second in all, in two runs at load average 60 to 80.
+Neither target was shown on this machine.
 A minimum interval between lookup messages, which would trade latency for server CPU, was not tried.
+
+## A refusal reported as an unknown outcome
+
+A manual `factd put` with two of three nodes killed ended as an unknown outcome, although no attempt had reached a leader. The
+surviving node refuses after 2 s, the client retried at once, and so an attempt was nearly always in flight at the deadline. The client
+now withholds a retry to the same node, or to an unhealthy one, if the last refusal took more than half the remaining time.

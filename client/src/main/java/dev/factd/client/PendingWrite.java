@@ -6,10 +6,13 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One write and the state of its attempts. After submission, the I/O thread owns it. */
 final class PendingWrite {
+  private static final long REFUSAL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   final CompletableFuture<WriteResponse> future = new CompletableFuture<>();
   final long deadlineNanos;
   final List<String> keys;
@@ -33,11 +36,25 @@ final class PendingWrite {
   @Nullable NodeConnection failedNode;
   @Nullable FactdException lastError;
 
+  /** How long {@code failedNode} took to refuse its attempt. */
+  long failureLatencyNanos;
+
   PendingWrite(WriteRequest request, long timeoutNanos) {
     this.request = request.toBuilder().clearId().build();
     this.byteCount = this.request.getSerializedSize();
     this.deadlineNanos = System.nanoTime() + timeoutNanos;
     this.keys = request.getChangesList().stream().map(PendingWrite::getKey).toList();
+  }
+
+  /**
+   * Returns false for an attempt that would probably be refused only after the deadline. It would
+   * turn a definite refusal into an unknown outcome.
+   */
+  boolean isRetryWorthwhile(NodeConnection nextNode, long nowNanos) {
+    return failedNode == null
+        || unresolvedAttemptCount > 0
+        || (nextNode.isHealthy() && !nextNode.equals(failedNode))
+        || deadlineNanos - nowNanos > 2 * failureLatencyNanos + REFUSAL_MARGIN_NANOS;
   }
 
   private static String getKey(Change change) {

@@ -208,7 +208,10 @@ final class WritePipeline implements Cluster.Listener {
         failWrite(write, cluster.createTimeout(write.lastError));
       } else if (node == null) {
         cluster.refreshTopology();
-        sendWrite(write, chooseNode(write.failedNode), nowNanos);
+        NodeConnection nextNode = chooseNode(write.failedNode);
+        if (nextNode != null && write.isRetryWorthwhile(nextNode, nowNanos)) {
+          sendWrite(write, nextNode, nowNanos);
+        }
       } else if (nowNanos - write.sentNanos > SLOW_WRITE_NANOS) {
         cluster.refreshTopology();
         node.getHealth().checkProgress(nowNanos, write.sentNanos);
@@ -290,6 +293,7 @@ final class WritePipeline implements Cluster.Listener {
     } else if (node.equals(write.node)) {
       write.node = null;
       write.failedNode = node;
+      write.failureLatencyNanos = System.nanoTime() - write.sentNanos;
     }
   }
 

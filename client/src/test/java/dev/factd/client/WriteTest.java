@@ -119,6 +119,18 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void slowRefusalIsNotRetriedIntoAnUnknownOutcome() throws Exception {
+    FactdClient client = connectPinnedClient();
+    client.getTopology();
+    var future = client.withTimeout(Duration.ofSeconds(6)).async().put("key", VALUE);
+    var attempt = cluster.writes.takeExchange();
+    // A node on the minority side waits this long for a leader.
+    Thread.sleep(2000);
+    respond(attempt, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
+    assertThatThrownBy(future::join).hasCauseInstanceOf(RetryableException.class);
+  }
+
+  @Test
   void unsentWriteIsRetryable() throws Exception {
     cluster.killNode(0);
     assertThatThrownBy(() -> connectClient().withTimeout(Duration.ofMillis(200)).put("key", VALUE))
