@@ -6,6 +6,7 @@ import dev.factd.bench.BenchCommand;
 import dev.factd.bench.verify.VerifyCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
+import dev.factd.cli.cluster.NodeCommand;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.demo.DemoCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      NodeCommand.class,
       ServerCommand.class,
       CredentialsCommand.class,
       StatusCommand.class,

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Failures;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
@@ -18,6 +19,7 @@ import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.ScanEvidenceRequest;
@@ -211,6 +213,27 @@ public final class AsyncFactdClient {
         FactdGrpc.getUnsubscribeMethod(),
         UnsubscribeRequest.newBuilder().setName(name).build(),
         timeoutNanos);
+  }
+
+  /** Adds a node, or changes its labels. Replicas move to it in the background. */
+  public CompletableFuture<Topology> addNode(NodeInfo node) {
+    return changeMembership(ChangeMembershipRequest.newBuilder().setAdd(node));
+  }
+
+  /** Starts to move a node's replicas away. It then leaves the topology, for ever. */
+  public CompletableFuture<Topology> removeNode(int nodeId) {
+    return changeMembership(ChangeMembershipRequest.newBuilder().setRemove(nodeId));
+  }
+
+  /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
+  public CompletableFuture<Topology> replaceNode(int oldNodeId, NodeInfo newNode) {
+    return changeMembership(
+        ChangeMembershipRequest.newBuilder().setRemove(oldNodeId).setAdd(newNode));
+  }
+
+  private CompletableFuture<Topology> changeMembership(ChangeMembershipRequest.Builder request) {
+    return unaryCalls.submitChange(
+        FactdGrpc.getChangeMembershipMethod(), request.build(), timeoutNanos);
   }
 
   /** Reads the topology from one node. */

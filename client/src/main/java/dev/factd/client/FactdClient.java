@@ -9,6 +9,7 @@ import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -182,6 +183,21 @@ public final class FactdClient implements AutoCloseable {
   /** Deletes a subscription and its backlog. */
   public void unsubscribe(String name) {
     cluster.await(() -> asyncClient.unsubscribe(name));
+  }
+
+  /** Adds a node, or changes its labels. Replicas move to it in the background. */
+  public Topology addNode(NodeInfo node) {
+    return cluster.await(() -> asyncClient.addNode(node));
+  }
+
+  /** Starts to move a node's replicas away. It then leaves the topology, for ever. */
+  public Topology removeNode(int nodeId) {
+    return cluster.await(() -> asyncClient.removeNode(nodeId));
+  }
+
+  /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
+  public Topology replaceNode(int oldNodeId, NodeInfo newNode) {
+    return cluster.await(() -> asyncClient.replaceNode(oldNodeId, newNode));
   }
 
   /** Reads the topology from one node. */

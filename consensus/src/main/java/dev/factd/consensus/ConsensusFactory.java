@@ -19,4 +19,7 @@ public interface ConsensusFactory {
       int preferredLeader,
       StateMachine stateMachine,
       Executor executor);
+
+  /** Deletes, without blocking, any files of a replica that this run of the node has not opened. */
+  void deleteGroup(int groupId);
 }

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,12 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final PortBlock ports;
-  private final List<LocalNode> nodes;
+  private final Builder builder;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
 
-  private LocalCluster(PortBlock ports, List<LocalNode> nodes) {
+  private LocalCluster(PortBlock ports, Builder builder) {
     this.ports = ports;
-    this.nodes = nodes;
+    this.builder = builder;
   }
 
   public static Builder builder(Path directory) {
@@ -134,12 +136,10 @@ public final class LocalCluster implements AutoCloseable {
       Files.createDirectories(directory);
       PortBlock ports =
           basePort == 0 ? PortBlock.reserveAny(nodeCount) : PortBlock.reserve(basePort, nodeCount);
-      List<LocalNode> nodes = new ArrayList<>();
-      LocalCluster cluster = new LocalCluster(ports, Collections.unmodifiableList(nodes));
+      LocalCluster cluster = new LocalCluster(ports, this);
       try {
         for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-          nodes.add(new LocalNode(nodeId, ports, this));
-          nodes.getLast().restart();
+          cluster.startNewNode();
         }
         return cluster;
       } catch (IOException e) {
@@ -162,16 +162,20 @@ public final class LocalCluster implements AutoCloseable {
       return directory;
     }
 
-    JavaProcess.Builder describeProcess(
-        int nodeId, PortBlock ports, Path dataDirectory, Path logFile) {
+    JavaProcess.Builder describeProcess(LocalNode node, PortBlock ports) {
+      int nodeId = node.getId();
       String nodeAddresses = formatNodeAddresses(ports.getClientPort(0), nodeCount);
       JavaProcess.Builder process =
-          JavaProcess.builder(MAIN_CLASS, logFile)
+          JavaProcess.builder(MAIN_CLASS, node.getLogFile())
               .setProfile(JvmProfile.NODE)
               .setDetached(isDetached)
               .addJvmOptions(jvmOptions)
               .addArguments("server", "--node-id", Integer.toString(nodeId))
-              .addArguments("--data-directory", dataDirectory.toString(), "--nodes", nodeAddresses)
+              .addArguments("--data-directory", node.getDataDirectory().toString())
+              .addArguments(
+                  nodeId < nodeCount
+                      ? "--nodes=" + nodeAddresses
+                      : "--address=" + node.getAddress())
               .addArguments(serverArguments);
       if (isHttpEnabled) {
         process.addArguments("--http-port", Integer.toString(ports.getHttpPort(nodeId)));
@@ -187,9 +191,24 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Indexed by node id. */
+  /** Starts a node with the next id. After the founding nodes, each waits until it is added. */
+  public synchronized LocalNode startNewNode() throws IOException {
+    if (nodes.size() >= PortBlock.MAX_NODE_COUNT) {
+      throw new IOException("All " + PortBlock.MAX_NODE_COUNT + " node ids have been used");
+    }
+    LocalNode node = new LocalNode(nodes.size(), ports, builder);
+    node.restart();
+    nodes.add(node);
+    return node;
+  }
+
+  /** Indexed by node id. Includes removed nodes. */
   public List<LocalNode> getNodes() {
-    return nodes;
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public List<LocalNode> getMemberNodes() {
+    return nodes.stream().filter(node -> !node.isRemoved()).toList();
   }
 
   public LocalNode getNode(int nodeId) {
@@ -204,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until every node is ready and knows a leader of every group. */
   public void waitUntilReady(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    waitUntilReady(nodes, timeout);
+    waitUntilReady(getMemberNodes(), timeout);
   }
 
   /**

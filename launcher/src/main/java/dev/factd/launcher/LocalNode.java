@@ -3,6 +3,7 @@ package dev.factd.launcher;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
+import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import java.io.File;
 import java.io.IOException;
@@ -23,11 +24,13 @@ public final class LocalNode {
   private final Path savedDataDirectory;
   private final Path logFile;
   private final FaultFile faultFile;
-  private final JavaProcess.Builder processBuilder;
+  private final LocalCluster.Builder cluster;
   private final ClientOptions statusOptions;
 
   /** Every process of this node so far. Only the last one may be alive. */
   private final List<JavaProcess> processes = new CopyOnWriteArrayList<>();
+
+  private volatile boolean isRemoved;
 
   LocalNode(int id, PortBlock ports, LocalCluster.Builder cluster) throws IOException {
     this.id = id;
@@ -37,7 +40,7 @@ public final class LocalNode {
     savedDataDirectory = directory.resolve("node-" + id + ".saved");
     logFile = directory.resolve("node-" + id + ".log");
     faultFile = new FaultFile(directory.resolve("faults-" + id + ".properties"));
-    processBuilder = cluster.describeProcess(id, ports, dataDirectory, logFile);
+    this.cluster = cluster;
     statusOptions =
         cluster.createClientOptions(getEndpoint()).withPinned(true).withTimeout(STATUS_TIMEOUT);
   }
@@ -73,10 +76,37 @@ public final class LocalNode {
     return !processes.isEmpty() && getProcess().isAlive();
   }
 
-  /** Kills the process if it is alive, and starts a new one. Does not wait until it is ready. */
-  public synchronized void restart() throws IOException {
+  /** Describes the node for {@link FactdClient#addNode}. */
+  public NodeInfo getNodeInfo() {
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setClientAddress(getEndpoint())
+        .setPeerAddress(PortBlock.HOST + ":" + ports.getPeerPort(id))
+        .build();
+  }
+
+  /** HOST:CLIENT_PORT:PEER_PORT, as the commands take it. */
+  public String getAddress() {
+    return getEndpoint() + ":" + ports.getPeerPort(id);
+  }
+
+  /** Takes the node out of {@link LocalCluster#getMemberNodes}. Call it before the removal. */
+  public void markRemoved() {
+    isRemoved = true;
+  }
+
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  /**
+   * Kills the process if it is alive, and starts a new one. Does not wait until it is ready.
+   *
+   * @param extraArguments flags of {@code factd server} for this start only
+   */
+  public synchronized void restart(String... extraArguments) throws IOException {
     kill();
-    processes.add(processBuilder.start());
+    processes.add(cluster.describeProcess(this, ports).addArguments(extraArguments).start());
   }
 
   /** Sends SIGKILL and waits for the exit. */

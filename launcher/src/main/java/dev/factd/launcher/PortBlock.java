@@ -64,7 +64,7 @@ final class PortBlock implements AutoCloseable {
     return basePort + nodeId;
   }
 
-  private int getPeerPort(int nodeId) {
+  int getPeerPort(int nodeId) {
     return basePort + PEER_OFFSET + nodeId;
   }
 

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import dev.factd.transport.PeerTransport;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -18,4 +19,15 @@ record NodeContext(
     RaftSettings settings,
     SnapshotThrottle snapshotThrottle,
     Executor backgroundThreads,
-    Consumer<Throwable> fatalErrorHandler) {}
+    Consumer<Throwable> fatalErrorHandler) {
+  NodeContext withoutOverrides() {
+    return new NodeContext(
+        nodeId,
+        dataDirectory,
+        transport,
+        settings.withTrustedDisk(false).withSurvivors(Set.of()),
+        snapshotThrottle,
+        backgroundThreads,
+        fatalErrorHandler);
+  }
+}

@@ -10,10 +10,14 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerListener;
 import dev.factd.transport.PeerTransport;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -46,6 +50,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-io-", 0).factory());
   private final NodeContext context;
   private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
+  private volatile Set<Integer> ignoredNodeIds = Set.of();
+
+  // Guarded by this.
+  private final Set<Integer> deletedGroupIds = new HashSet<>();
+  private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
 
   /**
@@ -102,13 +111,37 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
       throw new IllegalStateException(
           "cannot open group " + groupId + (isClosed ? " after close" : " twice"));
     }
+    // The operator's overrides concern the files at the start, not a replica that moves here later.
+    boolean isNewReplica = previous != null || deletedGroupIds.contains(groupId);
     RaftGroup group =
         new RaftGroup(
-            context,
+            isNewReplica ? context.withoutOverrides() : context,
             new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
     groups.put(groupId, group);
-    group.start(previous == null ? CompletableFuture.completedFuture(null) : previous.stop(false));
+    group.start(previous == null ? deletion : previous.stop(false));
     return group;
+  }
+
+  @Override
+  public synchronized void deleteGroup(int groupId) {
+    if (groups.containsKey(groupId)) {
+      throw new IllegalStateException("cannot delete group " + groupId + ", which was opened");
+    }
+    deletedGroupIds.add(groupId);
+    deletion = deletion.thenRunAsync(() -> deleteFiles(groupId), backgroundThreads);
+  }
+
+  private void deleteFiles(int groupId) {
+    try {
+      GroupStorage.delete(context.dataDirectory(), groupId);
+    } catch (IOException e) {
+      context.fatalErrorHandler().accept(e);
+    }
+  }
+
+  /** Drops all later messages from these nodes, which are no longer members of any group. */
+  public void setIgnoredNodeIds(Set<Integer> nodeIds) {
+    ignoredNodeIds = Set.copyOf(nodeIds);
   }
 
   /** Stops all replicas and waits for that. A leader first asks a follower to campaign. */
@@ -116,6 +149,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   public void close() {
     synchronized (this) {
       isClosed = true;
+      deletion.join();
     }
     groups.values().stream()
         .map(group -> group.stop(false))
@@ -128,7 +162,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     try {
       Frame frame = Frame.decode(payload);
       RaftGroup group = groups.get(frame.groupId());
-      if (group != null) {
+      if (group != null && !ignoredNodeIds.contains(senderId)) {
         group.onFrame(senderId, frame);
       }
     } catch (InvalidProtocolBufferException e) {

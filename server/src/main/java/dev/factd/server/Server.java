@@ -13,6 +13,7 @@ import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.FaultFile;
+import dev.factd.server.runtime.LayoutFile;
 import dev.factd.server.runtime.ServerEnvironment;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -25,6 +26,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +37,9 @@ import org.slf4j.LoggerFactory;
 /** Assembles a node from its parts, which live until the process ends. */
 final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final int HANDOVER_TIMEOUT_SECONDS = 5;
 
+  private final CountDownLatch removal = new CountDownLatch(1);
   private final ServerOptions options;
   private final NodeInfo ownNode;
   private final InetAddress bindAddress;
@@ -49,12 +55,22 @@ final class Server {
             : new NodeCredentials(options.securityDirectory, options.nodeId);
   }
 
-  /** Blocks while the node runs. If this throws, the process must exit. */
+  /** Blocks until the node is removed from its cluster. If this throws, the process must exit. */
   void run() throws IOException, GeneralSecurityException, InterruptedException {
     try (DataDirectory directory =
         DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId)) {
-      Node node = startNode(directory);
+      EventLoops loops = new EventLoops();
+      PeerTransport transport = createTransport(loops);
+      RaftConsensus consensus =
+          new RaftConsensus(
+              options.nodeId,
+              directory.getPath(),
+              transport,
+              createRaftSettings(directory.getPath(), transport),
+              FatalErrors::haltProcess);
+      Node node = startNode(directory, loops, transport, consensus);
       startClientInterfaces(node, directory.getPath());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
           "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",
           options.nodeId,
@@ -64,26 +80,26 @@ final class Server {
           ownNode.getClientAddress(),
           ownNode.getPeerAddress(),
           options.httpPort == null ? "none" : options.httpPort);
-      new CountDownLatch(1).await();
+      removal.await();
+      consensus.close(); // Waits until the replicas are deleted.
+      LOG.info("Node {} is no longer a member of its cluster, and stops", options.nodeId);
     }
   }
 
-  private Node startNode(DataDirectory directory) throws IOException {
-    EventLoops loops = new EventLoops();
-    PeerTransport transport = createTransport(loops);
-    RaftConsensus consensus =
-        new RaftConsensus(
-            options.nodeId,
-            directory.getPath(),
-            transport,
-            createRaftSettings(directory.getPath(), transport),
-            FatalErrors::haltProcess);
+  private Node startNode(
+      DataDirectory directory, EventLoops loops, PeerTransport transport, RaftConsensus consensus)
+      throws IOException {
     ServerEnvironment environment =
-        new ServerEnvironment(loops, transport, consensus, directory.getScratchDirectory());
+        new ServerEnvironment(
+            loops,
+            transport,
+            consensus,
+            new LayoutFile(directory.getPath()),
+            directory.getScratchDirectory(),
+            removal::countDown);
     NodeConfig config = options.createNodeConfig();
     Node node = new Node(config, environment);
     transport.start();
-    environment.updatePeers(config.initialNodes());
     node.start();
     environment.deliverMessagesTo(node);
     return node;
@@ -106,6 +122,18 @@ final class Server {
               dataDirectory,
               credentials);
       new HttpGateway(config, node).start();
+    }
+  }
+
+  private void handOverLeaderships(Node node) {
+    if (removal.getCount() == 0) {
+      return;
+    }
+    try {
+      node.prepareToStop().get(HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      LOG.info("Node {} has handed over its leaderships, and stops", options.nodeId);
+    } catch (ExecutionException | InterruptedException | TimeoutException e) {
+      LOG.warn("Node {} stops while it still leads a group: {}", options.nodeId, e.toString());
     }
   }
 

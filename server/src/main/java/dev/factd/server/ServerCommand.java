@@ -14,12 +14,12 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
- * {@code factd server}. It has no shutdown sequence: everything acknowledged is already durable, so
- * a signal ends the process at once, and every start takes the recovery path.
+ * {@code factd server}. On SIGTERM it only hands over its leaderships: everything acknowledged is
+ * already durable, and every start takes the recovery path.
  */
 @Command(
     name = "server",
-    description = "Runs one node until the process gets a signal.",
+    description = "Runs one node until the process gets a signal, or the node is removed.",
     sortOptions = false,
     defaultValueProvider = ConfigurationDefaults.class)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

@@ -1,9 +1,8 @@
 package dev.factd.core.api;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.protocol.NodeInfo;
-import java.util.List;
 
 /** Everything outside the state machines of a node. The server and the simulation implement it. */
 public interface Environment {
@@ -22,8 +21,14 @@ public interface Environment {
    */
   void sendMessage(int nodeId, PeerMessage message);
 
-  /** Reports the addresses of all nodes whenever they change. */
-  void updatePeers(List<NodeInfo> nodes);
+  /**
+   * Reports each new layout, on the node loop. The environment connects to its nodes, ignores its
+   * former nodes and saves it in the background. If this node is a former one, it has stopped.
+   */
+  void updateLayout(ClusterLayout layout);
+
+  /** Returns a layout that an earlier run reported, or the default instance. It may be old. */
+  ClusterLayout getSavedLayout();
 
   /** Creates an empty log. A shard has two while it loads a snapshot. Any thread may call this. */
   NoticeLog createNoticeLog(int shard);

@@ -1,6 +1,7 @@
 package dev.factd.core.api;
 
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.DefineRequest;
@@ -67,6 +68,8 @@ public interface NodeApi {
   CompletableFuture<Topology> getTopology();
 
   CompletableFuture<NodeStatus> getStatus();
+
+  CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request);
 
   /** Handles a message from another node. A barrier message is fastest from the node loop. */
   void receiveMessage(int senderId, PeerMessage message);

@@ -2,16 +2,19 @@ package dev.factd.core.api;
 
 import dev.factd.protocol.NodeInfo;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The settings of one node.
  *
- * @param initialNodes the nodes that founded the cluster, the same on each of them; a node that
- *     joins later is not in the list
+ * @param initialNodes the nodes that founded the cluster, the same on each of them; empty on a node
+ *     that waits until the cluster contacts it
  * @param shardCount used only when the cluster is founded
  * @param replicaCount replicas of each shard and root voters; used only when the cluster is founded
  * @param outboxQuotaBytes repairs of a shard stop while its unacknowledged notices exceed this
  * @param sweepIntervalMillis how often tombstones are dropped
+ * @param deadNodeTimeoutMillis the silence after which a node's replicas are rebuilt elsewhere
+ * @param survivorIds if not empty, the operator's list of the only nodes that still exist
  */
 public record NodeConfig(
     int nodeId,
@@ -19,11 +22,15 @@ public record NodeConfig(
     int shardCount,
     int replicaCount,
     long outboxQuotaBytes,
-    long sweepIntervalMillis) {
+    long sweepIntervalMillis,
+    long deadNodeTimeoutMillis,
+    Set<Integer> survivorIds) {
   public static final long DEFAULT_OUTBOX_QUOTA_BYTES = 1L << 30;
   public static final long DEFAULT_SWEEP_INTERVAL_MILLIS = 60_000;
+  public static final long DEFAULT_DEAD_NODE_TIMEOUT_MILLIS = 600_000;
 
   public NodeConfig {
     initialNodes = List.copyOf(initialNodes);
+    survivorIds = Set.copyOf(survivorIds);
   }
 }

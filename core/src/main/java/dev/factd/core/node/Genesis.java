@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.NodeConfig;
+import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
@@ -12,10 +13,17 @@ final class Genesis {
   private Genesis() {}
 
   static ClusterLayout createLayout(NodeConfig config) {
+    if (config.initialNodes().isEmpty()) {
+      return ClusterLayout.getDefaultInstance();
+    }
     List<NodeInfo> nodes =
         config.initialNodes().stream().sorted(Comparator.comparingInt(NodeInfo::getId)).toList();
     int replicaCount = Math.min(config.replicaCount(), nodes.size());
-    ClusterLayout.Builder layout = ClusterLayout.newBuilder().setGeneration(1).addAllNodes(nodes);
+    ClusterLayout.Builder layout =
+        ClusterLayout.newBuilder()
+            .setGeneration(1)
+            .addAllNodes(nodes)
+            .setReplicaCount(replicaCount);
     nodes.subList(0, replicaCount).forEach(node -> layout.addVoters(node.getId()));
     for (int shard = 0; shard < config.shardCount(); shard++) {
       Placement.Builder placement = layout.addShardsBuilder();
@@ -23,6 +31,6 @@ final class Genesis {
         placement.addReplicas(nodes.get((shard + replica) % nodes.size()).getId());
       }
     }
-    return layout.build();
+    return LayoutPlanner.computeFinalLayout(layout.build());
   }
 }

@@ -7,6 +7,7 @@ import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
@@ -25,52 +26,62 @@ import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.NodeInfo;
 import java.util.Collection;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's part in the cluster: it opens its replicas, sends heartbeats and routes peer messages.
+ * A node's part in the cluster: it follows the layout, sends heartbeats and routes peer messages.
  * Runs on the node loop, apart from the {@link ShardHost} methods and {@link #receiveMessage}.
  */
 final class Member implements ShardHost, RootListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int TICKS_PER_HEARTBEAT = 10;
   private static final int TICKS_PER_BALANCING = 100;
-  private static final long READY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   final LocalShards shards = new LocalShards();
   final EventLoop loop;
   final LeaderDirectory directory;
   final RootReplica root;
   final ShardCalls calls;
+  final LayoutController controller;
+  final MembershipCalls membershipCalls;
   private final NodeConfig config;
   private final Environment environment;
-  private final SplittableRandom random;
+  private final FailureDetector failureDetector;
+  private final ReplicaManager replicas;
   private volatile ClusterLayout layout;
+  private volatile boolean isRemoved;
   private boolean hasOpenedShards;
+  private boolean isStopping;
   private long tickCount;
 
   Member(NodeConfig config, Environment environment, SplittableRandom random) {
     this.config = config;
     this.environment = environment;
-    this.random = random;
     this.loop = environment.getNodeLoop();
-    this.layout = Genesis.createLayout(config);
+    ClusterLayout savedLayout = environment.getSavedLayout();
+    this.layout = savedLayout.getGeneration() > 0 ? savedLayout : Genesis.createLayout(config);
     this.directory = new LeaderDirectory(loop);
     this.calls = new ShardCalls(loop, directory, this::sendMessage, random.nextLong());
     this.root =
         new RootReplica(
             config.nodeId(),
             random.nextLong(),
-            layout,
             loop,
             directory,
             this::sendMessage,
             this::getVotingTerm,
             this);
+    this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
+    this.controller = new LayoutController(root, directory, failureDetector);
+    this.replicas =
+        new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
+    this.membershipCalls =
+        new MembershipCalls(
+            loop, this::getLayout, message -> sendToLeader(LeaderDirectory.ROOT_GROUP, message));
     directory.addListener(
         groupId ->
             shards.runOnLeaders(
@@ -78,9 +89,15 @@ final class Member implements ShardHost, RootListener {
   }
 
   void start() {
-    environment.updatePeers(layout.getNodesList());
-    root.open(environment);
+    adoptLayout(layout);
     tick();
+  }
+
+  /** Reports this node as not ready, and hands over its leaderships. It goes on serving. */
+  void prepareToStop(CompletableFuture<Void> completion) {
+    isStopping = true;
+    sendHeartbeat();
+    new LeadershipHandover(this, completion).transferLeaderships();
   }
 
   ClusterLayout getLayout() {
@@ -89,63 +106,104 @@ final class Member implements ShardHost, RootListener {
 
   /** Whether the layout is the cluster's, and not only what the configuration implies. */
   boolean hasJoined() {
-    return hasOpenedShards;
+    return hasOpenedShards && !isRemoved;
   }
 
   boolean isReady() {
-    return hasOpenedShards
+    return hasJoined()
+        && !isStopping
         && root.isCaughtUp()
         && getBarrier().isHealthy()
-        && shards.getReplicas().stream().allMatch(replica -> replica.getStore() != null);
+        && replicas.hasCaughtUp();
   }
 
   private void tick() {
+    if (isRemoved) {
+      return;
+    }
     root.tick();
     directory.tick();
     calls.tick(getBarrier().isHealthy());
     // An old disk replays old layouts, so replicas open only after a barrier.
     if (!hasOpenedShards && getBarrier().isHealthy() && getEvidence().getRevision() > 0) {
       hasOpenedShards = true;
-      openReplicas();
+      adoptLayout(root.getLayout());
+    }
+    if (!getBarrier().isHealthy()) {
+      failureDetector.resetTimeouts();
     }
     if (++tickCount % TICKS_PER_HEARTBEAT == 0) {
       sendHeartbeat();
+      controller.tick();
+      replicas.advanceMoves();
     }
     if (tickCount % TICKS_PER_BALANCING == 0) {
-      balanceLeaders();
+      replicas.balanceLeaders();
     }
     loop.schedule(TICK_NANOS, this::tick);
   }
 
-  private void openReplicas() {
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      List<Integer> replicas = layout.getShards(shard).getReplicasList();
-      if (replicas.contains(config.nodeId()) && shards.getReplica(shard) == null) {
-        ShardReplica replica =
-            new ShardReplica(
-                shard, replicas, this, environment.getShardLoop(shard), random.nextLong());
-        replica.open(environment.getConsensusFactory(), replicas.getFirst());
-        shards.setReplica(shard, replica);
+  /** Before the first barrier, a layout supplies only addresses and the root group's contacts. */
+  private void adoptLayout(ClusterLayout next) {
+    if (isRemoved) {
+      return;
+    }
+    layout = next;
+    if (Layouts.isFormerNode(next, config.nodeId())) {
+      leaveCluster();
+    } else if (hasOpenedShards) {
+      replicas.updateReplicas();
+    } else if (!root.isOpen() && next.getGeneration() > 0) {
+      root.open(environment, next, config.survivorIds());
+    }
+    environment.updateLayout(next);
+  }
+
+  private void leaveCluster() {
+    isRemoved = true;
+    // The disk of a lost node may hold acknowledged writes that the survivors lack.
+    if (layout.getRemovedNodesList().contains(config.nodeId())) {
+      replicas.updateReplicas();
+      if (root.isOpen()) {
+        root.getGroup().destroy();
+      } else {
+        environment.getConsensusFactory().deleteGroup(LeaderDirectory.ROOT_GROUP);
       }
     }
   }
 
-  /** Returns each shard's leadership to its preferred replica once that node is back. */
-  private void balanceLeaders() {
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      ShardReplica replica = shards.getReplica(shard);
-      int preferred = layout.getShards(shard).getReplicas(0);
-      if (replica != null
-          && preferred != config.nodeId()
-          && directory.getReadyNanos(preferred) > READY_BEFORE_TRANSFER_NANOS) {
-        replica.transferLeadershipIfIdle(preferred);
-      }
+  /** Accepts another node's layout if this node cannot get it from its own root replica. */
+  private void receiveLayout(ClusterLayout received) {
+    if (Layouts.isFormerNode(received, config.nodeId())
+        || (!hasOpenedShards && received.getGeneration() > layout.getGeneration())) {
+      adoptLayout(received);
     }
+  }
+
+  private void receiveHeartbeat(int senderId, Heartbeat heartbeat) {
+    if (!root.isOpen()) {
+      // Its generation of 0 asks for the layout.
+      sendMessage(senderId, PeerMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder()).build());
+      return;
+    }
+    if (!heartbeat.getIsReady() && heartbeat.getLayoutGeneration() < layout.getGeneration()) {
+      sendLayout(senderId);
+    }
+    directory.recordHeartbeat(senderId, heartbeat);
+    failureDetector.recordHeartbeat(senderId);
+    root.learnStableRevision(heartbeat.getStableRevision());
+  }
+
+  private void sendLayout(int nodeId) {
+    sendMessage(nodeId, PeerMessage.newBuilder().setLayout(layout).build());
   }
 
   private void sendHeartbeat() {
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder().setIsReady(isReady()).setStableRevision(getEvidence().getRevision());
+        Heartbeat.newBuilder()
+            .setIsReady(isReady())
+            .setStableRevision(getEvidence().getRevision())
+            .setLayoutGeneration(layout.getGeneration());
     addLeadership(heartbeat, root.getLeadership());
     shards.getReplicas().forEach(replica -> addLeadership(heartbeat, replica.getLeadership()));
     PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
@@ -174,14 +232,21 @@ final class Member implements ShardHost, RootListener {
   }
 
   void receiveMessage(int senderId, PeerMessage message) {
+    if (isRemoved) {
+      return;
+    }
+    if (Layouts.isFormerNode(layout, senderId)) {
+      if (message.hasHeartbeat()) {
+        sendLayout(senderId);
+      }
+      return;
+    }
     switch (message.getMessageCase()) {
       case SYNC -> loop.execute(() -> root.receiveSync(senderId, message.getSync()));
-      case HEARTBEAT ->
-          loop.execute(
-              () -> {
-                directory.recordHeartbeat(senderId, message.getHeartbeat());
-                root.learnStableRevision(message.getHeartbeat().getStableRevision());
-              });
+      case HEARTBEAT -> loop.execute(() -> receiveHeartbeat(senderId, message.getHeartbeat()));
+      case LAYOUT -> loop.execute(() -> receiveLayout(message.getLayout()));
+      case MEMBERSHIP_CHANGE ->
+          loop.execute(() -> controller.receiveRequest(message.getMembershipChange()));
       case WRITES -> loop.execute(() -> root.receiveWrites(message.getWrites()));
       case REPAIR_REPORT -> loop.execute(() -> root.receiveRepairReport(message.getRepairReport()));
       case SHARD_REPLY -> loop.execute(() -> calls.receiveReply(message.getShardReply()));
@@ -228,10 +293,9 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void onLayoutChange(ClusterLayout next) {
-    layout = next;
-    environment.updatePeers(next.getNodesList());
-    if (hasOpenedShards) {
-      openReplicas();
+    // A replay passes through layouts that are older than the saved one.
+    if (hasOpenedShards || next.getGeneration() > layout.getGeneration()) {
+      adoptLayout(next);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.DefineRequest;
@@ -78,6 +79,13 @@ public final class Node implements NodeApi {
   /** Opens the replicas in the background. Call it once, before any other method. */
   public void start() {
     member.loop.execute(member::start);
+  }
+
+  /** Hands over this node's leaderships, so that its stop needs no election timeout. */
+  public CompletableFuture<Void> prepareToStop() {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    member.loop.execute(() -> member.prepareToStop(completion));
+    return completion;
   }
 
   /** Runs {@code handler}, which may throw a {@link RequestException}, within the memory bound. */
@@ -312,6 +320,15 @@ public final class Node implements NodeApi {
     return future;
   }
 
+  @Override
+  public CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request) {
+    return admit(
+        request,
+        () ->
+            callAfterBarrier(() -> member.membershipCalls.startCall(request))
+                .thenApplyAsync(_ -> buildTopology(), member.loop));
+  }
+
   private Topology buildTopology() {
     ClusterLayout layout = member.getLayout();
     Topology.Builder topology =
@@ -319,11 +336,16 @@ public final class Node implements NodeApi {
             .setNodeId(member.getConfig().nodeId())
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
+            .addAllLeavingNodes(layout.getLeavingNodesList())
+            .setIsRebalancing(member.controller.isRebalancing(layout))
             .setRevision(member.getEvidence().getRevision());
     findLeader(LeaderDirectory.ROOT_GROUP, topology::setRootLeader);
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardInfo.Builder info =
-          topology.addShardsBuilder().addAllReplicas(layout.getShards(shard).getReplicasList());
+          topology
+              .addShardsBuilder()
+              .addAllReplicas(layout.getShards(shard).getReplicasList())
+              .addAllTargetReplicas(layout.getShards(shard).getTargetList());
       findLeader(LeaderDirectory.getGroupId(shard), info::setLeader);
     }
     return topology.build();

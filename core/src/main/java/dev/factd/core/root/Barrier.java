@@ -245,7 +245,8 @@ public final class Barrier {
     long[] sorted = new long[voters.size()];
     Arrays.setAll(sorted, index -> rounds.get((int) voters.get(index)));
     Arrays.sort(sorted);
-    return sorted[(sorted.length - 1) / 2];
+    // A node that has not been added to its cluster yet knows no voter.
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
   private static void releaseWaiters(ArrayDeque<Waiter> queue, long round) {

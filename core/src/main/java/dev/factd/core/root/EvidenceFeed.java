@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,7 +38,6 @@ final class EvidenceFeed {
   }
 
   private final int nodeId;
-  private final List<Integer> initialVoters;
   private final RootState state;
   private final EventLoop loop;
   private final Applier applier;
@@ -52,17 +52,33 @@ final class EvidenceFeed {
   private long receivedRevision;
   private long knownStableRevision;
 
-  EvidenceFeed(
-      int nodeId, List<Integer> initialVoters, RootState state, EventLoop loop, Applier applier) {
+  private List<Integer> initialVoters = List.of();
+  private List<Integer> survivorIds = List.of();
+
+  EvidenceFeed(int nodeId, RootState state, EventLoop loop, Applier applier) {
     this.nodeId = nodeId;
-    this.initialVoters = initialVoters;
     this.state = state;
     this.loop = loop;
     this.applier = applier;
   }
 
+  /** Sets the voters to assume until the log has supplied a layout. */
+  void setInitialVoters(List<Integer> voters) {
+    initialVoters = voters;
+  }
+
+  /** While {@code nodeIds} is not empty, it replaces any voters that include another node. */
+  void setSurvivorIds(Set<Integer> nodeIds) {
+    survivorIds = nodeIds.stream().sorted().toList();
+  }
+
   List<Integer> getVoters() {
-    return state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList();
+    return applyOverride(
+        state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList());
+  }
+
+  private List<Integer> applyOverride(List<Integer> voters) {
+    return survivorIds.isEmpty() || survivorIds.containsAll(voters) ? voters : survivorIds;
   }
 
   long getReceivedRevision() {
@@ -85,6 +101,7 @@ final class EvidenceFeed {
       throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
     }
     receivedRevision = entry.getRevision();
+    learnStableRevision(link.decoded().getStableRevision());
     unstable.add(link);
     retained.add(link);
     retainedBytes += entry.getPayload().size();
@@ -164,7 +181,8 @@ final class EvidenceFeed {
     return revision <= knownStableRevision
         || (isReceivedByMajority(getVoters(), revision)
             && (!state.isLayoutChange(link.decoded())
-                || isReceivedByMajority(link.decoded().getLayout().getVotersList(), revision)));
+                || isReceivedByMajority(
+                    applyOverride(link.decoded().getLayout().getVotersList()), revision)));
   }
 
   private boolean isReceivedByMajority(List<Integer> voters, long revision) {

@@ -6,6 +6,7 @@ import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
@@ -32,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's replica of the root group, with its feed and its barrier. Runs on the node loop. */
 public final class RootReplica implements StateMachine {
+  public static final long NO_TERM = 0;
+
   private final int nodeId;
-  private final ClusterLayout foundingLayout;
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
@@ -44,7 +47,10 @@ public final class RootReplica implements StateMachine {
   private final PendingWrites pendingWrites;
   private @Nullable ConsensusGroup group;
   private @Nullable RootLeader leader;
-  private Members members;
+  private ClusterLayout initialLayout = ClusterLayout.getDefaultInstance();
+  private Set<Integer> survivorIds = Set.of();
+  private Members members = new Members(List.of(), List.of());
+  private long leaderStartRevision;
   private long appliedIndex;
   private boolean isCaughtUp;
   private boolean isAdvanceQueued;
@@ -60,21 +66,17 @@ public final class RootReplica implements StateMachine {
   public RootReplica(
       int nodeId,
       long incarnation,
-      ClusterLayout foundingLayout,
       EventLoop loop,
       LeaderDirectory directory,
       BiConsumer<Integer, PeerMessage> sender,
       IntToLongFunction votingTerms,
       RootListener listener) {
     this.nodeId = nodeId;
-    this.foundingLayout = foundingLayout;
     this.loop = loop;
     this.directory = directory;
     this.sender = sender;
     this.listener = listener;
-    this.members = getMembers(foundingLayout);
-    this.feed =
-        new EvidenceFeed(nodeId, foundingLayout.getVotersList(), state, loop, this::applyStable);
+    this.feed = new EvidenceFeed(nodeId, state, loop, this::applyStable);
     Barrier.Host host =
         new Barrier.Host() {
           @Override
@@ -102,23 +104,54 @@ public final class RootReplica implements StateMachine {
         });
   }
 
-  /** Every node replicates the root group: those that do not vote are learners. */
-  private static Members getMembers(ClusterLayout layout) {
-    List<Integer> voters = layout.getVotersList();
-    return new Members(
-        voters,
-        layout.getNodesList().stream()
-            .map(NodeInfo::getId)
-            .filter(id -> !voters.contains(id))
-            .toList());
-  }
-
-  public void open(Environment environment) {
+  /**
+   * Opens the replica.
+   *
+   * @param layout the founding layout or any later one; it applies until the log supplies its own
+   * @param survivors if not empty, the operator's list of the only nodes that still exist
+   */
+  public void open(Environment environment, ClusterLayout layout, Set<Integer> survivors) {
+    initialLayout = layout;
+    survivorIds = survivors;
+    members = Layouts.getRootMembers(layout);
+    feed.setInitialVoters(layout.getVotersList());
+    feed.setSurvivorIds(survivors);
     group =
         environment
             .getConsensusFactory()
-            .openGroup(
-                LeaderDirectory.ROOT_GROUP, members, foundingLayout.getVoters(0), this, loop);
+            .openGroup(LeaderDirectory.ROOT_GROUP, members, layout.getVoters(0), this, loop);
+  }
+
+  public boolean isOpen() {
+    return group != null;
+  }
+
+  public ConsensusGroup getGroup() {
+    return Objects.requireNonNull(group);
+  }
+
+  /** Returns the committed members of the log. They follow the layout's voters and nodes. */
+  public Members getMembers() {
+    return members;
+  }
+
+  /** Returns the operator's list of survivors until the layout has no other node. */
+  public Set<Integer> getSurvivorIds() {
+    return survivorIds;
+  }
+
+  /** Returns the term if this replica leads and all entries of earlier terms are stable. */
+  public long getSettledTerm() {
+    return leader != null
+            && state.layout.getGeneration() > 0
+            && state.table.getRevision() >= leaderStartRevision
+        ? leader.term
+        : NO_TERM;
+  }
+
+  /** Requires that this replica leads. */
+  public void appendEntry(RootEntry entry) {
+    Objects.requireNonNull(leader).appendEntry(entry);
   }
 
   public EvidenceTable getTable() {
@@ -133,9 +166,9 @@ public final class RootReplica implements StateMachine {
     return isCaughtUp;
   }
 
-  /** Returns the stable layout, or the founding one before the log has any. */
+  /** Returns the stable layout, or the initial one before the log has any. */
   public ClusterLayout getLayout() {
-    return state.layout.getGeneration() == 0 ? foundingLayout : state.layout;
+    return state.layout.getGeneration() == 0 ? initialLayout : state.layout;
   }
 
   public @Nullable Leadership getLeadership() {
@@ -233,6 +266,12 @@ public final class RootReplica implements StateMachine {
   }
 
   public void tick() {
+    if (!survivorIds.isEmpty()
+        && barrier.isHealthy()
+        && survivorIds.containsAll(Layouts.listNodeIds(getLayout()))) {
+      survivorIds = Set.of();
+      feed.setSurvivorIds(survivorIds);
+    }
     barrier.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
@@ -263,8 +302,15 @@ public final class RootReplica implements StateMachine {
   }
 
   public void fillStatus(NodeStatus.Builder status) {
+    if (group == null) {
+      status
+          .getRootBuilder()
+          .setIsRecovering(true)
+          .setRecoveryDetail("waiting for 'factd node add'");
+      return;
+    }
     status
-        .setRoot(describeReplica(Objects.requireNonNull(group), leader != null, appliedIndex))
+        .setRoot(describeReplica(group, leader != null, appliedIndex))
         .setTombstoneCount(state.table.getTombstoneCount());
     if (leader != null) {
       leader.coalescer.fillStatus(status);
@@ -308,9 +354,10 @@ public final class RootReplica implements StateMachine {
   @Override
   public void onLeaderStart(long term) {
     leader = new RootLeader(term, Objects.requireNonNull(group), loop, state);
+    leaderStartRevision = feed.getReceivedRevision();
     droppingThrough = state.table.getDroppedThrough();
     if (state.layout.getGeneration() == 0) {
-      leader.appendEntry(RootEntry.newBuilder().setLayout(foundingLayout).build());
+      leader.appendEntry(RootEntry.newBuilder().setLayout(initialLayout).build());
     }
     listener.announceLeadership();
   }

@@ -8,10 +8,12 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.Placement;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ShardStatus;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ public final class ShardReplica implements StateMachine {
   private volatile @Nullable ShardLeader leader;
   private volatile Members members;
   private volatile boolean isCaughtUp;
+  private volatile long reachedGeneration;
   private long appliedIndex;
 
   public ShardReplica(
@@ -55,6 +59,39 @@ public final class ShardReplica implements StateMachine {
             group =
                 factory.openGroup(
                     LeaderDirectory.getGroupId(shard), members, preferredLeader, this, loop));
+  }
+
+  /** Stops the replica and deletes its data. */
+  public void destroy() {
+    loop.execute(
+        () -> {
+          isCaughtUp = false;
+          getGroup().destroy();
+          onLeaderStop();
+          store.destroy();
+        });
+  }
+
+  /**
+   * Takes one step toward the shard's desired replicas, if this replica leads. The placement is
+   * read after a barrier, so it is at least as new as any that an earlier leader followed.
+   */
+  public void followPlacement(Supplier<Placement> placementSupplier) {
+    runAsConfirmedLeader(
+        _ -> {
+          Placement placement = placementSupplier.get();
+          Members target = new Members(Layouts.getDesiredReplicas(placement), List.of());
+          if (target.equals(members)) {
+            reachedGeneration = placement.getGeneration();
+          } else {
+            getGroup().changeMembers(target);
+          }
+        },
+        _ -> {});
+  }
+
+  public void transferLeadership(int nodeId) {
+    runAsLeader(_ -> getGroup().transferLeadership(nodeId));
   }
 
   ConsensusGroup getGroup() {
@@ -80,6 +117,7 @@ public final class ShardReplica implements StateMachine {
             .setTerm(current.term)
             .addAllVoters(members.voters())
             .setSweptRevision(store.getSweptRevision())
+            .setReachedGeneration(reachedGeneration)
             .build();
   }
 

@@ -26,6 +26,7 @@ public final class ServerOptions {
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
   private static final int MAX_SHARD_COUNT = 1024;
+  private static final int MIN_DEAD_NODE_TIMEOUT_MILLIS = 1000;
 
   @Option(
       names = ConfigurationDefaults.FILE_OPTION,
@@ -46,7 +47,6 @@ public final class ServerOptions {
 
   @Option(
       names = "--nodes",
-      required = true,
       split = ",",
       paramLabel = "NODE",
       converter = NodeInfoConverter.class,
@@ -54,12 +54,12 @@ public final class ServerOptions {
           "The nodes that founded the cluster, the same on every node, each as "
               + NodeInfoConverter.SYNTAX
               + ".")
-  List<NodeInfo> foundingNodes;
+  List<NodeInfo> foundingNodes = new ArrayList<>();
 
   @Option(
       names = "--address",
       paramLabel = "HOST:CLIENT_PORT:PEER_PORT",
-      description = "The address of a node that joins later, and so is not in --nodes.")
+      description = "Replaces --nodes on a node that joins later. It waits for 'factd node add'.")
   @Nullable String address;
 
   @Option(
@@ -110,6 +110,13 @@ public final class ServerOptions {
       paramLabel = "N",
       description = "The node's rate of snapshot downloads. Default: ${DEFAULT-VALUE}.")
   long snapshotBytesPerSecond = RaftSettings.createDefault().snapshotBytesPerSecond();
+
+  @Option(
+      names = "--dead-node-timeout-ms",
+      paramLabel = "N",
+      defaultValue = "" + NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+      description = "A node's replicas are rebuilt elsewhere after this silence. Default: 600000.")
+  long deadNodeTimeoutMillis;
 
   @Option(
       names = "--bind",
@@ -185,33 +192,35 @@ public final class ServerOptions {
         checkArgument(seenValues.add(value), "--nodes has the id or address %s twice", value);
       }
     }
+    getOwnNode();
     createNodeConfig();
     createRaftSettings();
     resolveBindAddress();
   }
 
   public NodeInfo getOwnNode() {
-    NodeInfo founder =
-        foundingNodes.stream().filter(node -> node.getId() == nodeId).findAny().orElse(null);
-    if (founder != null) {
-      checkArgument(
-          address == null, "--address is not allowed, because node %s is in --nodes", nodeId);
-      return founder;
+    if (address != null) {
+      checkArgument(foundingNodes.isEmpty(), "--address and --nodes exclude each other");
+      return NodeInfoConverter.parseNode(nodeId + "=" + address);
     }
-    checkArgument(
-        address != null,
-        "--node-id %s is not in --nodes; a node that joins later needs --address",
-        nodeId);
-    return NodeInfoConverter.parseNode(nodeId + "=" + address);
+    return foundingNodes.stream()
+        .filter(node -> node.getId() == nodeId)
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--node-id %s is not in --nodes; a node that joins later needs --address instead"
+                        .formatted(nodeId)));
   }
 
   public NodeConfig createNodeConfig() {
-    int nodeCount = foundingNodes.size();
+    // A node that joins later gets the shard and replica counts from the cluster.
+    int nodeCount = Math.max(1, foundingNodes.size());
     int replicas =
         Objects.requireNonNullElse(
             replicaCount, nodeCount < DEFAULT_REPLICA_COUNT ? 1 : DEFAULT_REPLICA_COUNT);
     checkArgument(
-        List.of(1, 3, 5).contains(replicas) && replicas <= nodeCount,
+        List.of(1, 3, 5).contains(replicas) && (replicas <= nodeCount || foundingNodes.isEmpty()),
         "--replicas must be 1, 3 or 5, and at most the node count %s, but is %s",
         nodeCount,
         replicas);
@@ -229,8 +238,20 @@ public final class ServerOptions {
         sweepIntervalMillis > 0,
         "--sweep-interval-ms must be positive, but is %s",
         sweepIntervalMillis);
+    checkArgument(
+        deadNodeTimeoutMillis >= MIN_DEAD_NODE_TIMEOUT_MILLIS,
+        "--dead-node-timeout-ms must be at least %s, but is %s",
+        MIN_DEAD_NODE_TIMEOUT_MILLIS,
+        deadNodeTimeoutMillis);
     return new NodeConfig(
-        nodeId, foundingNodes, shards, replicas, outboxQuotaBytes, sweepIntervalMillis);
+        nodeId,
+        foundingNodes,
+        shards,
+        replicas,
+        outboxQuotaBytes,
+        sweepIntervalMillis,
+        deadNodeTimeoutMillis,
+        survivorIds);
   }
 
   public RaftSettings createRaftSettings() {

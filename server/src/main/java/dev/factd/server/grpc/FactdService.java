@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.Session;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.DefineRequest;
@@ -97,6 +98,11 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public void unsubscribe(
       UnsubscribeRequest request, StreamObserver<UnsubscribeResponse> observer) {
     sendResult(node.unsubscribe(request), observer);
+  }
+
+  @Override
+  public void changeMembership(ChangeMembershipRequest request, StreamObserver<Topology> observer) {
+    sendResult(node.changeMembership(request), observer);
   }
 
   @Override

@@ -123,7 +123,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private static void syncFile(Path file) throws IOException {
+  static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
     }

@@ -8,14 +8,17 @@ import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.raft.RaftConsensus;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The real threads, network and disk behind a node's state machines. Thread-safe. */
@@ -27,16 +30,23 @@ public final class ServerEnvironment implements Environment {
 
   private final EventLoops loops;
   private final PeerTransport transport;
-  private final ConsensusFactory consensus;
+  private final RaftConsensus consensus;
+  private final LayoutFile layoutFile;
+  private final Runnable removalHandler;
   private final Path scratchDirectory;
   private final AtomicLong noticeLogCount = new AtomicLong();
   private final long randomSeed = new SecureRandom().nextLong();
 
+  /** {@code removalHandler} runs on the node loop when this node is no longer a member. */
   public ServerEnvironment(
       EventLoops loops,
       PeerTransport transport,
-      ConsensusFactory consensus,
-      Path scratchDirectory) {
+      RaftConsensus consensus,
+      LayoutFile layoutFile,
+      Path scratchDirectory,
+      Runnable removalHandler) {
+    this.layoutFile = layoutFile;
+    this.removalHandler = removalHandler;
     this.loops = loops;
     this.transport = transport;
     this.consensus = consensus;
@@ -89,9 +99,20 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
-  public void updatePeers(List<NodeInfo> nodes) {
+  public void updateLayout(ClusterLayout layout) {
     transport.setPeerAddresses(
-        nodes.stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
+        layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
+    Set<Integer> formerNodeIds = Layouts.getFormerNodeIds(layout);
+    consensus.setIgnoredNodeIds(formerNodeIds);
+    layoutFile.saveLayout(layout);
+    if (formerNodeIds.contains(transport.getNodeId())) {
+      removalHandler.run();
+    }
+  }
+
+  @Override
+  public ClusterLayout getSavedLayout() {
+    return layoutFile.getLoadedLayout();
   }
 
   @Override

@@ -106,10 +106,9 @@ final class ServerOptionsTest {
 
   @Test
   void aJoiningNodeIsNotAFounder() {
-    ServerOptions options =
-        parseOptions(REQUIRED + "--nodes 1=127.0.0.1:1:2 --address [::1]:3:4", Map.of());
+    ServerOptions options = parseOptions(REQUIRED + "--address [::1]:3:4", Map.of());
     assertThat(options.getOwnNode().getClientAddress()).isEqualTo("[::1]:3");
-    assertThat(options.createNodeConfig().initialNodes()).hasSize(1);
+    assertThat(options.createNodeConfig().initialNodes()).isEmpty();
   }
 
   private Path writeFile(String text) throws IOException {

@@ -5,6 +5,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +51,13 @@ public record ClusterSettings(
                         .build())
             .toList();
     return new NodeConfig(
-        nodeId, nodes, shardCount, replicaCount, outboxQuotaBytes, sweepIntervalMillis);
+        nodeId,
+        nodes,
+        shardCount,
+        replicaCount,
+        outboxQuotaBytes,
+        sweepIntervalMillis,
+        NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+        Set.of());
   }
 }

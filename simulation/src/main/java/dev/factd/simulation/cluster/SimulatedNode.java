@@ -6,13 +6,15 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.node.Node;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.protocol.NodeInfo;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.NodeProbe;
 import dev.factd.simulation.oracle.RecordingNode;
 import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.function.Predicate;
@@ -80,7 +82,8 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public void sendMessage(int receiverId, PeerMessage message) {
     cluster.getScheduler().tracePeerMessage(() -> nodeId + " -> " + receiverId + " " + message);
-    if (!peerIds.contains(receiverId)) {
+    // The transport also reaches a node that has connected to this one.
+    if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {
       return;
     }
     cluster
@@ -98,8 +101,23 @@ public final class SimulatedNode implements Environment, NodeProbe {
   }
 
   @Override
-  public void updatePeers(List<NodeInfo> nodes) {
-    peerIds = nodes.stream().map(NodeInfo::getId).toList();
+  public void updateLayout(ClusterLayout layout) {
+    peerIds = Layouts.listNodeIds(layout);
+    cluster.getConsensus().saveLayout(nodeId, layout);
+    if (Layouts.isFormerNode(layout, nodeId)) {
+      cluster.getScheduler().schedule(Scheduler.MILLISECOND, this::exitProcess);
+    }
+  }
+
+  private void exitProcess() {
+    if (process.isRunning()) {
+      cluster.crashNode(nodeId);
+    }
+  }
+
+  @Override
+  public ClusterLayout getSavedLayout() {
+    return cluster.getConsensus().getSavedLayout(nodeId);
   }
 
   @Override

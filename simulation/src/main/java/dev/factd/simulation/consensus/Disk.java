@@ -1,11 +1,13 @@
 package dev.factd.simulation.consensus;
 
+import dev.factd.core.wire.ClusterLayout;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The durable state of one node, by group id. A new disk is empty. */
 public final class Disk {
   final Map<Integer, RaftLog> logs = new TreeMap<>();
+  ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
   @Override
   public String toString() {

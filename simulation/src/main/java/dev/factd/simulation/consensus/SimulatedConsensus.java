@@ -1,7 +1,11 @@
 package dev.factd.simulation.consensus;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +44,41 @@ public final class SimulatedConsensus {
   }
 
   public ConsensusFactory createFactory(int nodeId, SimulatedProcess process) {
-    return (groupId, knownMembers, preferredLeader, stateMachine, executor) -> {
-      groups.putIfAbsent(groupId, new Group(knownMembers, new ArrayList<>(), new HashMap<>()));
-      RaftLog log = getDisk(nodeId).logs.computeIfAbsent(groupId, id -> new RaftLog(knownMembers));
-      SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
-      Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
-      Replica replica = new Replica(this, nodeId, groupId, knownMembers, log, loop, applier);
-      Address address = new Address(nodeId, groupId);
-      replicas.put(address, replica);
-      process.addCrashListener(() -> replicas.remove(address));
-      replica.start(preferredLeader == nodeId);
-      return replica;
+    return new ConsensusFactory() {
+      @Override
+      public void deleteGroup(int groupId) {
+        getDisk(nodeId).logs.remove(groupId);
+      }
+
+      @Override
+      public ConsensusGroup openGroup(
+          int groupId,
+          Members knownMembers,
+          int preferredLeader,
+          StateMachine stateMachine,
+          Executor executor) {
+        groups.putIfAbsent(groupId, new Group(knownMembers, new ArrayList<>(), new HashMap<>()));
+        RaftLog log =
+            getDisk(nodeId).logs.computeIfAbsent(groupId, id -> new RaftLog(knownMembers));
+        SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
+        Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
+        Replica replica =
+            new Replica(SimulatedConsensus.this, nodeId, groupId, knownMembers, log, loop, applier);
+        Address address = new Address(nodeId, groupId);
+        replicas.put(address, replica);
+        process.addCrashListener(() -> replicas.remove(address));
+        replica.start(preferredLeader == nodeId);
+        return replica;
+      }
     };
+  }
+
+  public ClusterLayout getSavedLayout(int nodeId) {
+    return getDisk(nodeId).layout;
+  }
+
+  public void saveLayout(int nodeId, ClusterLayout layout) {
+    getDisk(nodeId).layout = layout;
   }
 
   /** Returns the replicas of all running nodes. */
@@ -76,6 +104,7 @@ public final class SimulatedConsensus {
 
   public Disk copyDisk(int nodeId) {
     Disk copy = new Disk();
+    copy.layout = getDisk(nodeId).layout;
     getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyLog()));
     return copy;
   }
@@ -92,7 +121,7 @@ public final class SimulatedConsensus {
         groupId,
         () -> {
           Replica receiver = findReplica(receiverId, groupId);
-          if (receiver != null) {
+          if (receiver != null && !Layouts.isFormerNode(getSavedLayout(receiverId), senderId)) {
             receiver.submitTask(() -> handler.accept(receiver));
           }
         });

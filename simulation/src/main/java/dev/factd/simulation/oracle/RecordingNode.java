@@ -11,6 +11,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.DefineRequest;
@@ -284,6 +285,11 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
     return node.getStatus();
+  }
+
+  @Override
+  public CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request) {
+    return observeCall(request, node.changeMembership(request), _ -> {});
   }
 
   @Override

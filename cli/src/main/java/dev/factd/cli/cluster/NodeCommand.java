@@ -1,0 +1,215 @@
+package dev.factd.cli.cluster;
+
+import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.Text;
+import dev.factd.client.FactdClient;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.Topology;
+import dev.factd.server.config.NodeInfoConverter;
+import dev.factd.server.http.ProtoJson;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description = "Add, remove and replace the nodes of a running cluster.",
+    subcommands = {
+      NodeCommand.AddCommand.class,
+      NodeCommand.RemoveCommand.class,
+      NodeCommand.ReplaceCommand.class,
+      NodeCommand.ListCommand.class,
+      NodeCommand.WaitCommand.class
+    })
+public final class NodeCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** The arguments that describe a new node. A picocli mixin. */
+  static final class NewNode {
+    @Parameters(
+        index = "0+",
+        paramLabel = "NODE",
+        converter = NodeInfoConverter.class,
+        description = "The new node, as " + NodeInfoConverter.SYNTAX + ".")
+    private NodeInfo node = NodeInfo.getDefaultInstance();
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "Replicas avoid sharing a zone.")
+    private @Nullable String zone;
+
+    @Option(
+        names = "--machine",
+        paramLabel = "NAME",
+        description = "Replicas avoid sharing a machine.")
+    private @Nullable String machine;
+
+    NodeInfo toNodeInfo() {
+      return node.toBuilder()
+          .setZone(zone == null ? node.getZone() : zone)
+          .setMachine(machine == null ? node.getMachine() : machine)
+          .build();
+    }
+  }
+
+  abstract static class ChangeCommand extends ClientCommand {
+    @Option(names = "--no-wait", description = "Return before the replicas have moved.")
+    private boolean isWaitSkipped;
+
+    abstract Topology requestChange(FactdClient client);
+
+    @Override
+    protected final int execute(FactdClient client) throws InterruptedException {
+      Topology accepted = requestChange(client);
+      Topology topology =
+          isWaitSkipped ? accepted : waitUntilBalanced(client, accepted, this::printDiagnostic);
+      printResult(formatNodes(topology), () -> ProtoJson.toObject(topology));
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Add a node that runs 'factd server --address', or change a node's labels.")
+  static final class AddCommand extends ChangeCommand {
+    @Mixin private final NewNode newNode = new NewNode();
+
+    @Override
+    Topology requestChange(FactdClient client) {
+      return client.addNode(newNode.toNodeInfo());
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Move a node's replicas away. It then deletes its data and exits.")
+  static final class RemoveCommand extends ChangeCommand {
+    @Parameters(paramLabel = "ID", description = "The node to remove, running or dead.")
+    private int nodeId;
+
+    @Override
+    Topology requestChange(FactdClient client) {
+      return client.removeNode(nodeId);
+    }
+  }
+
+  @Command(name = "replace", description = "Add one node and remove another.")
+  static final class ReplaceCommand extends ChangeCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "ID",
+        description = "The node to remove, running or dead.")
+    private int nodeId;
+
+    @Mixin private final NewNode newNode = new NewNode();
+
+    @Override
+    Topology requestChange(FactdClient client) {
+      return client.replaceNode(nodeId, newNode.toNodeInfo());
+    }
+  }
+
+  @Command(name = "list", description = "List the nodes with their labels and replica counts.")
+  static final class ListCommand extends ClientCommand {
+    @Override
+    protected int execute(FactdClient client) {
+      Topology topology = client.getTopology();
+      printResult(formatNodes(topology), () -> ProtoJson.toObject(topology));
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(name = "wait", description = "Wait until every node is ready and no replica moves.")
+  static final class WaitCommand extends ClientCommand {
+    @Override
+    protected int execute(FactdClient client) throws InterruptedException {
+      Topology topology = client.getTopology();
+      List<Integer> reportedIds = List.of();
+      while (true) {
+        List<Integer> unreadyIds = listUnreadyNodes(client);
+        if (unreadyIds.isEmpty()) {
+          break;
+        }
+        if (!unreadyIds.equals(reportedIds)) {
+          reportedIds = unreadyIds;
+          printDiagnostic("Waiting for nodes " + unreadyIds + " to be ready");
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+      Topology balanced = waitUntilBalanced(client, topology, this::printDiagnostic);
+      printResult(formatNodes(balanced), () -> ProtoJson.toObject(balanced));
+      return ExitStatus.OK;
+    }
+  }
+
+  /** Polls until a topology at least as new as {@code accepted} shows no rebalancing. */
+  private static Topology waitUntilBalanced(
+      FactdClient client, Topology accepted, Consumer<String> progressSink)
+      throws InterruptedException {
+    String lastProgress = "";
+    while (true) {
+      Topology topology = client.getTopology();
+      if (topology.getRevision() >= accepted.getRevision()) {
+        if (!topology.getIsRebalancing()) {
+          return topology;
+        }
+        String progress = describeProgress(topology, listUnreadyNodes(client));
+        if (!progress.equals(lastProgress)) {
+          lastProgress = progress;
+          progressSink.accept(progress);
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static String describeProgress(Topology topology, List<Integer> unreadyIds) {
+    List<String> moves = new ArrayList<>();
+    for (int shard = 0; shard < topology.getShardsCount(); shard++) {
+      ShardInfo info = topology.getShards(shard);
+      if (info.getTargetReplicasCount() > 0) {
+        moves.add("shard " + shard + " to " + info.getTargetReplicasList());
+      }
+    }
+    return "Rebalancing"
+        + (moves.isEmpty() ? "" : ": " + String.join(", ", moves))
+        + (unreadyIds.isEmpty() ? "" : "; nodes " + unreadyIds + " are not ready");
+  }
+
+  private static List<Integer> listUnreadyNodes(FactdClient client) {
+    return client.getNodeStatuses().stream()
+        .filter(report -> report.status() == null || !report.status().getIsReady())
+        .map(report -> report.node().getId())
+        .toList();
+  }
+
+  private static String formatNodes(Topology topology) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "ADDRESS", "ZONE", "MACHINE", "ROOT", "REPLICAS", "LEADS", "STATE"));
+    for (NodeInfo node : topology.getNodesList()) {
+      int id = node.getId();
+      rows.add(
+          List.of(
+              Integer.toString(id),
+              node.getClientAddress(),
+              node.getZone(),
+              node.getMachine(),
+              topology.getRootVotersList().contains(id) ? "voter" : "learner",
+              countShards(topology, shard -> shard.getReplicasList().contains(id)),
+              countShards(topology, shard -> shard.hasLeader() && shard.getLeader() == id),
+              topology.getLeavingNodesList().contains(id) ? "leaving" : "member"));
+    }
+    return Text.formatTable(rows);
+  }
+
+  private static String countShards(Topology topology, Predicate<ShardInfo> filter) {
+    return Text.formatCount(topology.getShardsList().stream().filter(filter).count());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.factd.core.node;
+
+import dev.factd.consensus.Members;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.placement.ClusterObservation;
+import dev.factd.core.placement.LayoutPlanner;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.MembershipChanges;
+import dev.factd.core.placement.NodeHealth;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.root.RootReplica;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.ChangeMembershipRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While this node leads the root group, logs new layouts one at a time, and makes the members of
+ * the root log follow them. Runs on the node loop.
+ */
+final class LayoutController {
+  private final RootReplica root;
+  private final LeaderDirectory directory;
+  private final FailureDetector failureDetector;
+
+  // These belong to one term.
+  private long term;
+  private long proposedGeneration;
+  private long certifiedGeneration;
+  private @Nullable ClusterObservation plannedObservation;
+
+  // The inputs and the result of the last call to isRebalancing.
+  private long checkedGeneration;
+  private List<Integer> checkedDeadNodeIds = List.of();
+  private boolean hasPlannedChanges;
+
+  LayoutController(RootReplica root, LeaderDirectory directory, FailureDetector failureDetector) {
+    this.root = root;
+    this.directory = directory;
+    this.failureDetector = failureDetector;
+  }
+
+  /** Drops a request that cannot be logged now: its origin validates it and sends it again. */
+  void receiveRequest(ChangeMembershipRequest request) {
+    if (mayPropose() && root.getSurvivorIds().isEmpty()) {
+      try {
+        MembershipChanges.applyRequest(root.getLayout(), request).ifPresent(this::proposeLayout);
+      } catch (RequestException _) {
+        // The origin finds the same conflict once it has this layout.
+      }
+    }
+  }
+
+  void tick() {
+    if (!mayPropose()) {
+      return;
+    }
+    ClusterLayout layout = root.getLayout();
+    Members members = root.getMembers();
+    if (!root.getSurvivorIds().isEmpty()) {
+      proposeLayout(
+          MembershipChanges.dropLostNodes(layout, root.getSurvivorIds(), members.voters()));
+      return;
+    }
+    if (certifiedGeneration < layout.getGeneration()) {
+      certifiedGeneration = layout.getGeneration();
+      plannedObservation = null;
+      root.appendEntry(
+          RootEntry.newBuilder().setStableRevision(root.getTable().getRevision()).build());
+    }
+    if (!members.equals(Layouts.getRootMembers(layout))) {
+      root.getGroup().changeMembers(Layouts.getRootMembers(layout));
+    }
+    ClusterObservation observation = observeCluster(layout, members);
+    if (!observation.equals(plannedObservation)) {
+      plannedObservation = observation;
+      LayoutPlanner.planNextLayout(layout, observation).ifPresent(this::proposeLayout);
+    }
+  }
+
+  /** Returns whether a change is running, or would start if every node but the dead were ready. */
+  boolean isRebalancing(ClusterLayout layout) {
+    List<Integer> deadIds =
+        Layouts.listNodeIds(layout).stream()
+            .filter(id -> failureDetector.getHealth(id) == NodeHealth.DEAD)
+            .toList();
+    if (layout.getGeneration() != checkedGeneration || !deadIds.equals(checkedDeadNodeIds)) {
+      checkedGeneration = layout.getGeneration();
+      checkedDeadNodeIds = deadIds;
+      ClusterObservation observation =
+          ClusterObservation.assumeConverged(
+              layout, id -> deadIds.contains(id) ? NodeHealth.DEAD : NodeHealth.READY);
+      hasPlannedChanges = LayoutPlanner.planNextLayout(layout, observation).isPresent();
+    }
+    Leadership leadership = directory.getLeadership(LeaderDirectory.ROOT_GROUP);
+    return hasPlannedChanges
+        || layout.getLeavingNodesCount() > 0
+        || (leadership != null
+            && !Set.copyOf(leadership.getVotersList()).equals(Set.copyOf(layout.getVotersList())));
+  }
+
+  /** Returns whether this node leads, and the stable layout is the last one in its log. */
+  private boolean mayPropose() {
+    long settledTerm = root.getSettledTerm();
+    if (settledTerm != term) {
+      term = settledTerm;
+      proposedGeneration = 0;
+      certifiedGeneration = 1;
+      plannedObservation = null;
+    }
+    return term != RootReplica.NO_TERM
+        && root.getLayout().getGeneration() >= proposedGeneration
+        && root.getBarrier().isHealthy();
+  }
+
+  private void proposeLayout(ClusterLayout layout) {
+    proposedGeneration = layout.getGeneration();
+    root.appendEntry(
+        RootEntry.newBuilder()
+            .setLayout(layout)
+            .setStableRevision(root.getTable().getRevision())
+            .build());
+  }
+
+  private ClusterObservation observeCluster(ClusterLayout layout, Members members) {
+    Map<Integer, NodeHealth> nodeHealth = new HashMap<>();
+    Layouts.listNodeIds(layout).forEach(id -> nodeHealth.put(id, failureDetector.getHealth(id)));
+    Map<Integer, ClusterObservation.ShardReport> reports = new HashMap<>();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
+      if (leadership != null) {
+        reports.put(
+            shard,
+            new ClusterObservation.ShardReport(
+                leadership.getVotersList(), leadership.getReachedGeneration()));
+      }
+    }
+    return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), reports);
+  }
+}

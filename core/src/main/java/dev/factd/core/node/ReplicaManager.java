@@ -1,0 +1,122 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Environment;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.shard.ShardHost;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.Placement;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Makes this node's shard replicas, and the groups that it leads, follow the layout. Node loop. */
+final class ReplicaManager {
+  private static final long READY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final int nodeId;
+  private final ShardHost host;
+  private final Environment environment;
+  private final LocalShards shards;
+  private final LeaderDirectory directory;
+  private final Supplier<ClusterLayout> layoutSupplier;
+  private final SplittableRandom random;
+  private boolean hasDeletedObsoleteFiles;
+
+  /** Any thread may call {@code layoutSupplier}. */
+  ReplicaManager(
+      ShardHost host,
+      Environment environment,
+      LocalShards shards,
+      LeaderDirectory directory,
+      Supplier<ClusterLayout> layoutSupplier,
+      SplittableRandom random) {
+    this.nodeId = host.getConfig().nodeId();
+    this.host = host;
+    this.environment = environment;
+    this.shards = shards;
+    this.directory = directory;
+    this.layoutSupplier = layoutSupplier;
+    this.random = random;
+  }
+
+  /** Opens and deletes replicas. The layout must be at least as new as this run of the node. */
+  void updateReplicas() {
+    ClusterLayout layout = layoutSupplier.get();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      Placement placement = layout.getShards(shard);
+      ShardReplica replica = shards.getReplica(shard);
+      if (Layouts.listHosts(placement).contains(nodeId)) {
+        if (replica == null) {
+          openReplica(shard, placement.getReplicasList());
+        }
+      } else if (replica != null) {
+        shards.setReplica(shard, null);
+        replica.destroy();
+      } else if (!hasDeletedObsoleteFiles) {
+        // The replica may have moved away while this node was down.
+        environment.getConsensusFactory().deleteGroup(LeaderDirectory.getGroupId(shard));
+      }
+    }
+    hasDeletedObsoleteFiles = true;
+  }
+
+  /** A node that is only in the target is not in {@code replicas}, so it cannot found a group. */
+  private void openReplica(int shard, List<Integer> replicas) {
+    ShardReplica replica =
+        new ShardReplica(shard, replicas, host, environment.getShardLoop(shard), random.nextLong());
+    replica.open(environment.getConsensusFactory(), replicas.getFirst());
+    shards.setReplica(shard, replica);
+  }
+
+  /** Returns whether all replicas have caught up, apart from those that a move is still copying. */
+  boolean hasCaughtUp() {
+    ClusterLayout layout = layoutSupplier.get();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      if (layout.getShards(shard).getReplicasList().contains(nodeId)
+          && Layouts.getDesiredReplicas(layout.getShards(shard)).contains(nodeId)
+          && host.getLocalStore(shard) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes the next step of each move in a shard that this node leads. */
+  void advanceMoves() {
+    for (ShardReplica replica : shards.getReplicas()) {
+      Leadership leadership = replica.getLeadership();
+      if (leadership == null) {
+        continue;
+      }
+      int shard = LeaderDirectory.getShard(leadership.getGroupId());
+      Placement placement = layoutSupplier.get().getShards(shard);
+      // A step of an abandoned move may commit late, so the voters are checked without a move too.
+      if (Layouts.isMoving(placement)
+          || !Set.copyOf(leadership.getVotersList())
+              .equals(Set.copyOf(placement.getReplicasList()))) {
+        replica.followPlacement(() -> layoutSupplier.get().getShards(shard));
+      }
+    }
+  }
+
+  /** Returns each shard's leadership to its preferred replica once that node is back. */
+  void balanceLeaders() {
+    ClusterLayout layout = layoutSupplier.get();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      ShardReplica replica = shards.getReplica(shard);
+      int preferred = layout.getShards(shard).getReplicas(0);
+      if (replica != null
+          && preferred != nodeId
+          && !Layouts.isMoving(layout.getShards(shard))
+          && !layout.getLeavingNodesList().contains(preferred)
+          && directory.getReadyNanos(preferred) > READY_BEFORE_TRANSFER_NANOS) {
+        replica.transferLeadershipIfIdle(preferred);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.factd.core.placement;
+
+import dev.factd.consensus.Members;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
+import dev.factd.protocol.NodeInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Pure functions that read and edit a {@link ClusterLayout}. */
+public final class Layouts {
+  private Layouts() {}
+
+  public static List<Integer> listNodeIds(ClusterLayout layout) {
+    return layout.getNodesList().stream().map(NodeInfo::getId).toList();
+  }
+
+  /** Every node replicates the root group: those that do not vote are learners. */
+  public static Members getRootMembers(ClusterLayout layout) {
+    return new Members(
+        layout.getVotersList(), subtract(listNodeIds(layout), layout.getVotersList()));
+  }
+
+  /** Returns whether the node was a member once, and can never be one again. */
+  public static boolean isFormerNode(ClusterLayout layout, int nodeId) {
+    return layout.getRemovedNodesList().contains(nodeId)
+        || layout.getLostNodesList().contains(nodeId);
+  }
+
+  public static Set<Integer> getFormerNodeIds(ClusterLayout layout) {
+    Set<Integer> nodeIds = new HashSet<>(layout.getRemovedNodesList());
+    nodeIds.addAll(layout.getLostNodesList());
+    return nodeIds;
+  }
+
+  public static boolean isMoving(Placement placement) {
+    return placement.getTargetCount() > 0;
+  }
+
+  /** Returns the replicas that the shard has once its move, if any, has completed. */
+  public static List<Integer> getDesiredReplicas(Placement placement) {
+    return isMoving(placement) ? placement.getTargetList() : placement.getReplicasList();
+  }
+
+  /** Returns the nodes that must keep a replica open, because each may be or become a voter. */
+  public static List<Integer> listHosts(Placement placement) {
+    return Stream.of(
+            placement.getReplicasList(), placement.getTargetList(), placement.getAbandonedList())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Starts or redirects a move, in the layout of {@code generation}. */
+  static Placement setTarget(Placement placement, List<Integer> target, long generation) {
+    List<Integer> replicas = placement.getReplicasList();
+    return Placement.newBuilder()
+        .addAllReplicas(replicas)
+        .addAllTarget(target)
+        .addAllAbandoned(subtract(subtract(listHosts(placement), replicas), target))
+        .setGeneration(generation)
+        .build();
+  }
+
+  static List<Integer> subtract(List<Integer> nodeIds, List<Integer> excludedIds) {
+    return nodeIds.stream().filter(id -> !excludedIds.contains(id)).toList();
+  }
+
+  static List<Integer> append(List<Integer> nodeIds, int nodeId) {
+    return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
+  }
+
+  static List<Integer> replace(List<Integer> nodeIds, int oldId, int newId) {
+    return nodeIds.stream().map(id -> id == oldId ? newId : id).toList();
+  }
+}

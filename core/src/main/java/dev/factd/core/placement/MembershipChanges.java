@@ -1,0 +1,162 @@
+package dev.factd.core.placement;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
+import dev.factd.protocol.ChangeMembershipRequest;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.NodeInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Applies an operator's decisions to a layout, as pure functions. */
+public final class MembershipChanges {
+  private static final int MAX_NODE_COUNT = 1024;
+  private static final int MAX_PORT = 65_535;
+  private static final Pattern ADDRESS =
+      Pattern.compile(
+          "(?:[\\w.-]{1,253}|\\[[\\p{XDigit}.]*(?::[\\p{XDigit}.]*){2,8}]):([1-9]\\d{0,4})");
+  private static final Pattern LABEL = Pattern.compile("[\\w.-]{0,253}");
+
+  private MembershipChanges() {}
+
+  /**
+   * Returns the layout of the next generation, or empty if {@code layout} reflects the request.
+   *
+   * @throws RequestException if the request is invalid or conflicts with {@code layout}
+   */
+  public static Optional<ClusterLayout> applyRequest(
+      ClusterLayout layout, ChangeMembershipRequest request) {
+    checkArgument(request.hasAdd() || request.hasRemove(), "add and remove are both absent");
+    ClusterLayout next = layout;
+    if (request.hasRemove()) {
+      next = markLeaving(next, request.getRemove());
+    }
+    if (request.hasAdd()) {
+      next = addNode(next, request.getAdd());
+    }
+    if (next.equals(layout)) {
+      return Optional.empty();
+    }
+    int remainingCount = next.getNodesCount() - next.getLeavingNodesCount();
+    checkState(
+        request.hasAdd() || remainingCount >= layout.getReplicaCount(),
+        "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it"
+            .formatted(request.getRemove(), remainingCount, layout.getReplicaCount()));
+    return Optional.of(next.toBuilder().setGeneration(layout.getGeneration() + 1).build());
+  }
+
+  /**
+   * Returns the layout of the next generation after every group was forced to drop the nodes
+   * outside {@code survivorIds}. A shard with no surviving replica keeps its placement.
+   */
+  public static ClusterLayout dropLostNodes(
+      ClusterLayout layout, Set<Integer> survivorIds, List<Integer> rootVoters) {
+    List<Integer> lostIds =
+        Layouts.listNodeIds(layout).stream().filter(id -> !survivorIds.contains(id)).toList();
+    long generation = layout.getGeneration() + 1;
+    ClusterLayout.Builder next =
+        layout.toBuilder()
+            .setGeneration(generation)
+            .clearNodes()
+            .addAllNodes(
+                layout.getNodesList().stream()
+                    .filter(node -> survivorIds.contains(node.getId()))
+                    .toList())
+            .clearVoters()
+            .addAllVoters(rootVoters)
+            .clearLeavingNodes()
+            .addAllLeavingNodes(Layouts.subtract(layout.getLeavingNodesList(), lostIds))
+            .addAllLostNodes(lostIds);
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      Placement placement = layout.getShards(shard);
+      List<Integer> target =
+          Layouts.listHosts(placement).stream()
+              .filter(survivorIds::contains)
+              .limit(layout.getReplicaCount())
+              .toList();
+      if (!target.isEmpty()) {
+        next.setShards(shard, Layouts.setTarget(placement, target, generation));
+      }
+    }
+    return next.build();
+  }
+
+  private static ClusterLayout markLeaving(ClusterLayout layout, int nodeId) {
+    if (Layouts.isFormerNode(layout, nodeId) || layout.getLeavingNodesList().contains(nodeId)) {
+      return layout;
+    }
+    if (!Layouts.listNodeIds(layout).contains(nodeId)) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_NOT_FOUND,
+          "node %s is not among the nodes %s"
+              .formatted(Integer.toUnsignedString(nodeId), Layouts.listNodeIds(layout)));
+    }
+    return layout.toBuilder().addLeavingNodes(nodeId).build();
+  }
+
+  /** Adds a node, or replaces the labels of an existing one. */
+  private static ClusterLayout addNode(ClusterLayout layout, NodeInfo node) {
+    checkNode(node);
+    checkState(
+        !Layouts.isFormerNode(layout, node.getId())
+            && !layout.getLeavingNodesList().contains(node.getId()),
+        "node " + node.getId() + " is being or was removed, and ids are not reused; use a new id");
+    int index = Layouts.listNodeIds(layout).indexOf(node.getId());
+    if (index >= 0) {
+      List<String> addresses = listAddresses(layout.getNodes(index));
+      checkState(
+          addresses.equals(listAddresses(node)),
+          "node " + node.getId() + " already exists, with the addresses " + addresses);
+      return layout.toBuilder().setNodes(index, node).build();
+    }
+    for (NodeInfo other : layout.getNodesList()) {
+      // A replacement may run on the host and ports of the dead node that it replaces.
+      if (!layout.getLeavingNodesList().contains(other.getId())) {
+        for (String address : listAddresses(node)) {
+          checkState(
+              !listAddresses(other).contains(address),
+              "node " + other.getId() + " already has the address " + address);
+        }
+      }
+    }
+    checkState(
+        layout.getNodesCount() < MAX_NODE_COUNT, "the limit is " + MAX_NODE_COUNT + " nodes");
+    return layout.toBuilder().addNodes(node).build();
+  }
+
+  private static void checkNode(NodeInfo node) {
+    checkArgument(node.getId() >= 0, "add.id must be at most " + Integer.MAX_VALUE);
+    for (String address : listAddresses(node)) {
+      Matcher matcher = ADDRESS.matcher(address);
+      checkArgument(
+          matcher.matches() && Integer.parseInt(matcher.group(1)) <= MAX_PORT,
+          "add.client_address and add.peer_address must be HOST:PORT, with a port from 1 to 65535");
+    }
+    checkArgument(
+        !node.getClientAddress().equals(node.getPeerAddress()),
+        "add.client_address and add.peer_address must differ");
+    checkArgument(
+        LABEL.matcher(node.getZone()).matches() && LABEL.matcher(node.getMachine()).matches(),
+        "add.zone and add.machine must be at most 253 letters, digits, '.', '_' or '-'");
+  }
+
+  private static List<String> listAddresses(NodeInfo node) {
+    return List.of(node.getClientAddress(), node.getPeerAddress());
+  }
+
+  private static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, message);
+    }
+  }
+
+  private static void checkState(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, message);
+    }
+  }
+}

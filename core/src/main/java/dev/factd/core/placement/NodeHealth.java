@@ -1,0 +1,17 @@
+package dev.factd.core.placement;
+
+/** A node's state, as its heartbeats show it. */
+public enum NodeHealth {
+  /** It has caught up, and may receive replicas. */
+  READY,
+  /** It is starting, catching up or stopping, or has been silent only briefly. */
+  UNREADY,
+  /** It has been silent for so long that a move to it is abandoned. */
+  UNREACHABLE,
+  /** It has been silent for the dead node timeout, so its replicas are rebuilt elsewhere. */
+  DEAD;
+
+  boolean isSilent() {
+    return this == UNREACHABLE || this == DEAD;
+  }
+}

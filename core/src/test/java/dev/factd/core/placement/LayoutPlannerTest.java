@@ -1,0 +1,197 @@
+package dev.factd.core.placement;
+
+import static dev.factd.core.placement.TestLayouts.addNode;
+import static dev.factd.core.placement.TestLayouts.createLayout;
+import static dev.factd.core.placement.TestLayouts.createNode;
+import static dev.factd.core.placement.TestLayouts.removeNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import dev.factd.core.placement.ClusterObservation.ShardReport;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LayoutPlannerTest {
+  private int moveCount;
+
+  @Test
+  void newNodeGetsItsShareWithTheFewestMoves() {
+    ClusterLayout layout = planUntilStable(createLayout(4, 12), Map.of());
+    assertThat(moveCount).isEqualTo(9);
+    for (int nodeId = 0; nodeId < 4; nodeId++) {
+      assertThat(countReplicas(layout, nodeId)).isEqualTo(9);
+      assertThat(countPreferredLeaders(layout, nodeId)).isEqualTo(3);
+    }
+    assertThat(layout.getVotersList()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void leavingNodeIsDroppedOnlyAfterItsReplicasAndItsVoteHaveMoved() {
+    ClusterLayout layout = planUntilStable(removeNode(createLayout(4, 6), 1), Map.of());
+    assertThat(Layouts.listNodeIds(layout)).containsExactly(0, 2, 3);
+    assertThat(layout.getRemovedNodesList()).containsExactly(1);
+    assertThat(layout.getVotersList()).containsExactly(0, 2, 3);
+    assertThat(countReplicas(layout, 3)).isEqualTo(6);
+  }
+
+  @Test
+  void nothingMovesOffOrOntoANodeThatIsOnlyDown() {
+    for (NodeHealth health : List.of(NodeHealth.UNREADY, NodeHealth.UNREACHABLE)) {
+      ClusterLayout layout = createLayout(4, 6);
+      assertThat(planUntilStable(layout, Map.of(0, health))).isEqualTo(layout);
+      assertThat(planUntilStable(layout, Map.of(3, health))).isEqualTo(layout);
+    }
+  }
+
+  @Test
+  void deadNodeLosesItsReplicasOnlyIfAnotherNodeCanTakeThem() {
+    Map<Integer, NodeHealth> health = Map.of(0, NodeHealth.DEAD);
+    assertThat(planUntilStable(createLayout(3, 6), health)).isEqualTo(createLayout(3, 6));
+    ClusterLayout layout = planUntilStable(createLayout(4, 6), health);
+    assertThat(countReplicas(layout, 0)).isZero();
+    assertThat(layout.getVotersList()).containsExactly(1, 2, 3);
+    assertThat(Layouts.listNodeIds(layout)).contains(0);
+  }
+
+  @Test
+  void moveToAFailedNodeIsRedirectedAndIgnoresTheReportOfTheOldTarget() {
+    ClusterLayout moving = planStep(removeNode(createLayout(5, 1), 2), Map.of()).orElseThrow();
+    assertThat(moving.getShards(0).getTargetList()).containsExactly(0, 1, 3);
+
+    ClusterLayout redirected =
+        planWithReport(moving, Map.of(3, NodeHealth.UNREACHABLE), List.of(0, 1, 2), 0);
+    assertThat(redirected.getShards(0).getTargetList()).containsExactly(0, 1, 4);
+    assertThat(Layouts.listHosts(redirected.getShards(0))).contains(3);
+
+    ClusterLayout afterLateReport =
+        planWithReport(redirected, Map.of(), List.of(0, 1, 3), moving.getGeneration());
+    assertThat(afterLateReport.getShards(0)).isEqualTo(redirected.getShards(0));
+  }
+
+  @Test
+  void votersDoNotChangeAgainBeforeTheLogHasFollowed() {
+    ClusterLayout layout = planStep(removeNode(createLayout(4, 1), 2), Map.of()).orElseThrow();
+    assertThat(layout.getVotersList()).containsExactly(0, 1, 2, 3);
+    ClusterObservation observation =
+        new ClusterObservation(observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Map.of());
+    assertThat(LayoutPlanner.planNextLayout(layout, observation)).isEmpty();
+  }
+
+  @Test
+  void groupsGrowBackAfterAForcedMembership() {
+    ClusterLayout layout =
+        planUntilStable(
+            MembershipChanges.dropLostNodes(createLayout(3, 4), Set.of(1), List.of(1)), Map.of());
+    assertThat(listGroups(layout)).containsOnly(List.of(1));
+    layout = addNode(addNode(layout, createNode(3, "", "")), createNode(4, "", ""));
+    assertThat(listGroups(planUntilStable(layout, Map.of())))
+        .allSatisfy(group -> assertThat(group).containsExactlyInAnyOrder(1, 3, 4));
+  }
+
+  @Test
+  void randomLabelsEndWithEveryGroupInTheMostZonesAndMachines() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int nodeCount = random.nextInt(3, 10);
+      int zoneCount = random.nextInt(1, 5);
+      ClusterLayout labeled = createLayout(nodeCount, random.nextInt(1, 30));
+      List<String> zones = new ArrayList<>();
+      List<String> machines = new ArrayList<>();
+      for (int id = 0; id < nodeCount; id++) {
+        zones.add("z" + random.nextInt(zoneCount));
+        machines.add(zones.getLast() + "m" + random.nextInt(2));
+        labeled = addNode(labeled, createNode(id, zones.getLast(), machines.getLast()));
+      }
+      for (List<Integer> group : listGroups(planUntilStable(labeled, Map.of()))) {
+        assertThat(group).hasSize(3).doesNotHaveDuplicates();
+        assertThat(group.stream().map(zones::get).distinct())
+            .as("zones with seed %d", seed)
+            .hasSize(Math.min(3, Set.copyOf(zones).size()));
+        assertThat(group.stream().map(machines::get).distinct())
+            .as("machines with seed %d", seed)
+            .hasSize(Math.min(3, Set.copyOf(machines).size()));
+      }
+    }
+  }
+
+  /** Checks the invariants of each step. */
+  private ClusterLayout planUntilStable(ClusterLayout first, Map<Integer, NodeHealth> health) {
+    ClusterLayout layout = first;
+    for (int stepCount = 0; stepCount < 1000; stepCount++) {
+      ClusterLayout next = planStep(layout, health).orElse(null);
+      if (next == null) {
+        return layout;
+      }
+      assertThat(
+              Sets.symmetricDifference(
+                  Set.copyOf(layout.getVotersList()), Set.copyOf(next.getVotersList())))
+          .hasSizeLessThan(2);
+      List<Integer> destinations = new ArrayList<>();
+      for (Placement placement : next.getShardsList()) {
+        assertThat(Layouts.listNodeIds(next)).containsAll(Layouts.listHosts(placement));
+        destinations.addAll(
+            Layouts.subtract(placement.getTargetList(), placement.getReplicasList()));
+      }
+      for (int nodeId : destinations) {
+        assertThat(destinations.stream().filter(id -> id == nodeId))
+            .hasSizeLessThanOrEqualTo(ShardPlanner.MAX_INCOMING_MOVE_COUNT);
+      }
+      moveCount += destinations.size();
+      layout = next;
+    }
+    throw new AssertionError("planning does not end for " + first);
+  }
+
+  private static Optional<ClusterLayout> planStep(
+      ClusterLayout layout, Map<Integer, NodeHealth> health) {
+    return LayoutPlanner.planNextLayout(layout, observe(layout, health));
+  }
+
+  private static ClusterLayout planWithReport(
+      ClusterLayout layout,
+      Map<Integer, NodeHealth> health,
+      List<Integer> voters,
+      long generation) {
+    ClusterObservation converged = observe(layout, health);
+    return LayoutPlanner.planNextLayout(
+            layout,
+            new ClusterObservation(
+                converged.nodeHealth(),
+                converged.rootVoters(),
+                Map.of(0, new ShardReport(voters, generation))))
+        .orElse(layout);
+  }
+
+  private static ClusterObservation observe(ClusterLayout layout, Map<Integer, NodeHealth> health) {
+    return ClusterObservation.assumeConverged(
+        layout, id -> health.getOrDefault(id, NodeHealth.READY));
+  }
+
+  private static List<List<Integer>> listGroups(ClusterLayout layout) {
+    return Stream.concat(
+            Stream.of(layout.getVotersList()),
+            layout.getShardsList().stream().map(Placement::getReplicasList))
+        .map(List::copyOf)
+        .toList();
+  }
+
+  private static long countReplicas(ClusterLayout layout, int nodeId) {
+    return layout.getShardsList().stream()
+        .filter(placement -> placement.getReplicasList().contains(nodeId))
+        .count();
+  }
+
+  private static long countPreferredLeaders(ClusterLayout layout, int nodeId) {
+    return layout.getShardsList().stream()
+        .filter(placement -> placement.getReplicas(0) == nodeId)
+        .count();
+  }
+}

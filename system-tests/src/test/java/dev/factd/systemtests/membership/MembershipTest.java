@@ -1,0 +1,146 @@
+package dev.factd.systemtests.membership;
+
+import static dev.factd.systemtests.membership.CheckedLoad.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.factd.client.FactdClient;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes the membership of real processes under {@link CheckedLoad}. */
+@Timeout(600)
+class MembershipTest {
+  @TempDir Path directory;
+
+  @Test
+  void replacesEveryFounderAndSurvivesARestartOfAllNodes() throws Exception {
+    try (LocalCluster cluster = startCluster(3);
+        CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
+      FactdClient client = load.getClient();
+      LocalNode deadFounder = cluster.getNode(2);
+      deadFounder.kill();
+      for (int founderId : List.of(2, 0, 1)) {
+        cluster.getNode(founderId).markRemoved();
+        client.replaceNode(founderId, cluster.startNewNode().getNodeInfo());
+        waitUntilBalanced(client, topology -> !listNodeIds(topology).contains(founderId));
+        load.waitForNextRound();
+      }
+      assertThat(client.getTopology().getRootVotersList()).containsExactlyInAnyOrder(3, 4, 5);
+      for (int founderId : List.of(0, 1)) {
+        assertHasLeft(cluster.getNode(founderId));
+      }
+
+      // The logs begin with voters that no longer exist.
+      cluster.getMemberNodes().forEach(LocalNode::kill);
+      for (LocalNode node : cluster.getMemberNodes()) {
+        node.restart();
+      }
+      load.waitForNextRound();
+      cluster.waitUntilReady(TIMEOUT);
+
+      deadFounder.restart();
+      cluster.getNode(4).wipe();
+      cluster.getNode(4).restart();
+      cluster.waitUntilReady(TIMEOUT);
+    }
+  }
+
+  @Test
+  void rebuildsTheReplicasOfADeadNodeAndUsesItAgainWhenItReturns() throws Exception {
+    try (LocalCluster cluster = startCluster(4, "--dead-node-timeout-ms", "5000");
+        CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
+      FactdClient client = load.getClient();
+      cluster.getNode(0).kill();
+      waitUntilBalanced(client, topology -> countReplicas(topology, 0) == 0);
+      assertThat(client.getTopology().getRootVotersList()).containsExactlyInAnyOrder(1, 2, 3);
+
+      cluster.getNode(1).pause();
+      load.waitForNextRound();
+      cluster.getNode(1).resume();
+
+      cluster.getNode(0).restart();
+      waitUntilBalanced(client, topology -> countReplicas(topology, 0) == 3);
+      for (LocalNode node : cluster.getNodes()) {
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThat(node.getDataDirectory().resolve("groups").toFile().list())
+                        .as("the root group and 3 shards")
+                        .hasSize(4));
+      }
+    }
+  }
+
+  @Test
+  void removedNodeThatReturnsDeletesItsDataAndExits() throws Exception {
+    try (LocalCluster cluster = startCluster(4);
+        CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
+      LocalNode removed = cluster.getNode(0);
+      removed.kill();
+      load.getClient().removeNode(0);
+      waitUntilBalanced(load.getClient(), topology -> !listNodeIds(topology).contains(0));
+      removed.restart();
+      assertHasLeft(removed);
+      removed.wipe();
+      removed.restart();
+      assertHasLeft(removed);
+    }
+  }
+
+  @Test
+  void rollingRestartHandsOverLeadershipsAndFailsNoRequest() throws Exception {
+    try (LocalCluster cluster = startCluster(3);
+        CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
+      for (LocalNode node : cluster.getNodes()) {
+        node.getProcess().stop(TIMEOUT);
+        assertThat(node.getProcess().readLogTail()).contains("handed over its leaderships");
+        node.restart();
+        cluster.waitUntilReady(TIMEOUT);
+        load.waitForNextRound();
+      }
+    }
+  }
+
+  private LocalCluster startCluster(int nodeCount, String... serverArguments) throws IOException {
+    return LocalCluster.builder(directory)
+        .setNodeCount(nodeCount)
+        .addServerArguments("--shards", "4")
+        .addServerArguments(serverArguments)
+        .start();
+  }
+
+  private static void waitUntilBalanced(FactdClient client, Predicate<Topology> condition) {
+    await()
+        .atMost(TIMEOUT)
+        .until(client::getTopology, condition.and(topology -> !topology.getIsRebalancing()));
+  }
+
+  private static void assertHasLeft(LocalNode node) {
+    await().atMost(TIMEOUT).until(() -> !node.isAlive());
+    assertThat(node.getProcess().getExitCode()).as(node.getProcess().readLogTail()).isZero();
+    assertThat(node.getDataDirectory().resolve("groups")).isEmptyDirectory();
+  }
+
+  private static List<Integer> listNodeIds(Topology topology) {
+    return topology.getNodesList().stream().map(NodeInfo::getId).toList();
+  }
+
+  private static long countReplicas(Topology topology, int nodeId) {
+    return topology.getShardsList().stream()
+        .map(ShardInfo::getReplicasList)
+        .filter(replicas -> replicas.contains(nodeId))
+        .count();
+  }
+}
