@@ -119,7 +119,6 @@ final class FaultInjector {
     return isDamaged;
   }
 
-  /** An empty node has a snapshot file only once a leader has begun to send one. */
   private boolean crashInSnapshotTransfer(LocalNode node) throws IOException, InterruptedException {
     long startNanos = beginOutage(List.of(node));
     node.wipe();
@@ -127,7 +126,9 @@ final class FaultInjector {
     boolean hasBegun = false;
     while (!hasBegun && System.nanoTime() - startNanos < TRIGGER_TIMEOUT.toNanos()) {
       Thread.sleep(1);
-      hasBegun = !DiskDamage.listGroupFiles(node.getDataDirectory(), "snapshot").isEmpty();
+      hasBegun =
+          DiskDamage.listGroupFiles(node.getDataDirectory(), "snapshot").stream()
+              .anyMatch(file -> file.toString().endsWith(".download"));
     }
     endOutage(List.of(node), FaultKind.DISK_LOSS, startNanos);
     return hasBegun;

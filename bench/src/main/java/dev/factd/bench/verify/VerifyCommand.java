@@ -31,7 +31,11 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   /** Small limits, so that a run of a minute reaches the outbox quota and takes snapshots. */
   private static final List<String> SERVER_ARGUMENTS =
-      List.of("--outbox-quota-bytes=65536", "--sweep-interval-ms=2000");
+      List.of(
+          "--outbox-quota-bytes=24576",
+          "--snapshot-log-bytes=32768",
+          "--snapshot-bytes-per-second=1000000",
+          "--sweep-interval-ms=2000");
 
   @Spec private CommandSpec specification;
 
