@@ -1,6 +1,7 @@
 package dev.factd.raft;
 
 import com.alipay.sofa.jraft.core.State;
+import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.raft.rpc.GroupChannel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,7 @@ final class ElectionTrigger {
 
   private int leaderId = NO_LEADER;
   private int remainingTicks;
+  private boolean isFirstFailoverAttempt;
 
   /** Counts the messages from leaders and candidates. A change cancels a scheduled campaign. */
   private long contactCount;
@@ -64,8 +66,10 @@ final class ElectionTrigger {
   void onTick() {
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       leaderId = NO_LEADER;
+      isFirstFailoverAttempt = false;
       remainingTicks = TIMEOUT_TICKS;
     } else if (rejoin.mayCampaign() && --remainingTicks <= 0) {
+      isFirstFailoverAttempt = false;
       remainingTicks = ThreadLocalRandom.current().nextInt(1, 4);
       node.expireLeader();
       scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
@@ -86,6 +90,26 @@ final class ElectionTrigger {
     }
   }
 
+  /**
+   * Campaigns in place of a voter that is later in the order and has no better log, and returns
+   * whether it did. Two voters that granted each other a pre-vote would split the votes. Only the
+   * first attempt does this, so a voter that cannot win blocks nobody for long.
+   */
+  boolean preemptPreVote(int candidateId, LogPosition candidateLastEntry) {
+    if (!isFirstFailoverAttempt || !rejoin.mayCampaign()) {
+      return false;
+    }
+    List<Integer> voters = listVotersInCampaignOrder();
+    int rank = voters.indexOf(nodeId);
+    if (rank < 0
+        || rank > voters.indexOf(candidateId)
+        || !node.readState().lastEntry().isAtLeast(candidateLastEntry)) {
+      return false;
+    }
+    node.startPreVote();
+    return true;
+  }
+
   void onVoteGranted(boolean isPreVote) {
     postponeCampaign(isPreVote ? PRE_VOTE_DELAY_TICKS : TIMEOUT_TICKS);
   }
@@ -100,6 +124,7 @@ final class ElectionTrigger {
   void onProcessEnded(int endedNodeId) {
     endedNodeIds.add(endedNodeId);
     if (endedNodeId == leaderId) {
+      isFirstFailoverAttempt = true;
       node.expireLeader();
       remainingTicks = ThreadLocalRandom.current().nextInt(2, 4);
       scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
@@ -107,12 +132,21 @@ final class ElectionTrigger {
   }
 
   private void postponeCampaign(int tickCount) {
+    isFirstFailoverAttempt = false;
     contactCount++;
     remainingTicks = Math.max(remainingTicks, tickCount);
   }
 
   /** Runs {@code campaign} after a delay that differs for each voter. */
   private void scheduleCampaign(Runnable campaign, int staggerMillis) {
+    int rank = listVotersInCampaignOrder().indexOf(nodeId);
+    if (rank >= 0 && rejoin.mayCampaign()) {
+      // The first voter also waits, until the others have noticed the failure.
+      thread.schedule(cancelOnContact(campaign), staggerMillis / 2 + (long) rank * staggerMillis);
+    }
+  }
+
+  private List<Integer> listVotersInCampaignOrder() {
     List<Integer> voters = new ArrayList<>(node.readState().membership().listAllVoters());
     // Each group has its own order, so that the groups of a failed node spread over the others.
     voters.remove(Integer.valueOf(leaderId));
@@ -120,11 +154,7 @@ final class ElectionTrigger {
     if (voters.remove(Integer.valueOf(definition.preferredLeader()))) {
       voters.addFirst(definition.preferredLeader());
     }
-    int rank = voters.indexOf(nodeId);
-    if (rank >= 0 && rejoin.mayCampaign()) {
-      // The first voter also waits, until the others have noticed the failure.
-      thread.schedule(cancelOnContact(campaign), staggerMillis / 2 + (long) rank * staggerMillis);
-    }
+    return voters;
   }
 
   private Runnable cancelOnContact(Runnable task) {

@@ -136,7 +136,8 @@ final class RequestHandler {
 
   private void handleVote(int senderId, RequestVoteRequest request, Responder responder) {
     LogPosition lastEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-    if (!rejoin.mayVote(senderId, request.getTerm(), lastEntry)) {
+    if (!rejoin.mayVote(senderId, request.getTerm(), lastEntry)
+        || (request.getPreVote() && elections.preemptPreVote(senderId, lastEntry))) {
       // The term lets a candidate that is behind move past the terms that this replica refuses.
       responder.sendResponse(
           RequestVoteResponse.newBuilder()

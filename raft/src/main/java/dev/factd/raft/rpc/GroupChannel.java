@@ -153,13 +153,16 @@ public final class GroupChannel {
     }
   }
 
-  private void sendFrame(int nodeId, Frame frame) {
+  static boolean isBulk(Message message) {
     // A probe has empty data and must stay in order with the entries. A heartbeat has none.
-    boolean isBulk =
-        frame.message() instanceof ChunkResponse
-            || (frame.message() instanceof AppendEntriesRequest request
-                && (request.hasData() || request.getEntriesCount() > 0));
-    transport.send(nodeId, isBulk ? Lane.BULK : Lane.CONTROL, TRANSPORT_CHANNEL, frame.encode());
+    return message instanceof ChunkResponse
+        || (message instanceof AppendEntriesRequest request
+            && (request.hasData() || request.getEntriesCount() > 0));
+  }
+
+  private void sendFrame(int nodeId, Frame frame) {
+    Lane lane = isBulk(frame.message()) ? Lane.BULK : Lane.CONTROL;
+    transport.send(nodeId, lane, TRANSPORT_CHANNEL, frame.encode());
   }
 
   private static long computeDeadline(long timeoutMillis) {

@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * SOFAJRaft never blocks to connect; a call to a disconnected peer fails at once instead.
  */
 final class TransportRpcClient implements RpcClient {
+  private final Map<Integer, SendWindow> windows = new ConcurrentHashMap<>();
   private volatile @Nullable TransportNodeOptions options;
 
   @Override
@@ -38,8 +41,22 @@ final class TransportRpcClient implements RpcClient {
     if (request instanceof RequestVoteRequest && !nodeOptions.mayCampaign.getAsBoolean()) {
       throw new RemotingException("the replica is recovering");
     }
-    nodeOptions.channel.startCall(
-        Peers.toNodeId(endpoint), (Message) request, timeoutMillis, callback);
+    int nodeId = Peers.toNodeId(endpoint);
+    Message message = (Message) request;
+    if (!GroupChannel.isBulk(message)) {
+      nodeOptions.channel.startCall(nodeId, message, timeoutMillis, callback);
+      return;
+    }
+    SendWindow window = windows.computeIfAbsent(nodeId, key -> new SendWindow());
+    int bytes = message.getSerializedSize();
+    InvokeCallback releasingCallback =
+        (result, error) -> {
+          window.release(bytes);
+          callback.complete(result, error);
+        };
+    window.submit(
+        bytes,
+        () -> nodeOptions.channel.startCall(nodeId, message, timeoutMillis, releasingCallback));
   }
 
   @Override
