@@ -1,0 +1,45 @@
+# The history checker
+
+## Problem
+
+Every operation of a run must be checked against P1 to P6: up to 40 million facts and 50 million lookups,
+from processes that get killed, and sometimes on machines whose clocks cannot be compared. The checker was
+written from the promises and the `.proto` files, without reading the server.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Search for a linearization | Not built. The search is exponential in concurrent operations, and unnecessary: acknowledgements carry revisions, so the order of writes is known. |
+| Compare returned values only | Kept only for versions without a notice. It cannot see a stale fact whose value happens to be unchanged, or two commits for one version set. |
+| Recompute each commit at the revision in its notice | Chosen. One evaluation gives the value and the range of revisions with the same evidence version set, and most rules become a comparison with that range. |
+
+Events stay in memory-mapped files. An index of 8 bytes an event groups them by fact, and each fact is decoded
+and checked alone, so the validators use plain records and still run on all cores. Synthetic histories with 40 and
+173 million operations took 6.3 s and 23.7 s (one run each, 32 cores, 16 GiB heap). No other layout was measured.
+
+The high bits of each decoded time name its clock, and one comparison function returns false across clocks.
+Separate machines therefore need no second code path: they only add the revisions and notices that a process knew of.
+
+A write with an unknown outcome gets its revision from any read that saw its value. Otherwise it stays an
+alternative until the same client's next write to that key, and alternatives are enumerated only when the plain
+evaluation would report a violation.
+
+## Wrong guesses
+
+- **An acknowledged write is its record's version at that revision.** The first two real runs reported 73
+  violations, and 72 came from this assumption. When a client's later write overtakes an earlier one, the earlier one is
+  acknowledged with a higher revision and changes nothing. That is linearizable, but the `.proto` did not say so.
+  The checker now expects no effect, and reports a violation if anybody reads that write's value.
+- **A commit stamped after a worker's pause began was sent after the pause.** SIGSTOP is asynchronous, so the
+  stamp must follow the pause's end. Found by rereading, before any run.
+- **Default limits suffice for a fault run.** With a 64 MiB snapshot interval no snapshot existed to corrupt, and a
+  64 KiB outbox quota was not reached in 40 s. A fault now counts only if its precondition was observed.
+
+## Bugs found
+
+- **One revision with two values.** The 73rd violation was real. Churn coalescing published several writes of a key
+  as one revision, and a lease carried that version with an intermediate value. That commit happened to be
+  rejected, so only the check of *rejected* attempts' inputs showed it. The next two seeds had accepted commits and
+  wrong VALID answers on every node. It needed no fault, only churn on an overloaded machine (load average 200 on 32
+  cores). Fixed by writing only a key's last value of a revision to the evidence table.
