@@ -9,8 +9,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleaseTest {
   @Test
   void archiveRunsANodeAndAWorkerBuiltOnItsSdk(@TempDir Path directory) throws Exception {
-    String script =
-        """
+    try (Shell shell = new Shell(directory)) {
+      String script =
+          """
         mkdir 'with space'
         archive=$('%s/packaging/build-release' "$PWD")
         tar -xzf "$archive" -C 'with space' --strip-components 1
@@ -31,13 +32,9 @@ class ReleaseTest {
         ./factd get blob --raw | cmp - value
         ./factd export evidence --prefix blob | sed s/blob/copy/ | ./factd import - --format jsonl
         ./factd get copy --raw | cmp - value
-        """;
-    try (Shell shell = new Shell(directory)) {
-      String output =
-          shell
-              .runScript(directory, script.formatted(Shell.CHECKOUT, shell.getMavenRepository()))
-              .assertStatus(0)
-              .output();
+        """
+              .formatted(Shell.CHECKOUT, shell.getMavenRepository());
+      String output = shell.runScript(directory, script).assertStatus(0).output();
       assertThat(output).containsPattern("cost/caf\u00e9  VALID  version \\d+  2.20\n");
     }
   }
