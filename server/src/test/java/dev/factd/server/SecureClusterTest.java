@@ -207,6 +207,11 @@ final class SecureClusterTest {
     assertThat(call.read().getListServicesResponse().getServiceList())
         .extracting(ServiceResponse::getName)
         .contains(FactdGrpc.SERVICE_NAME);
+    call.write(
+        ServerReflectionRequest.newBuilder()
+            .setFileContainingSymbol(FactdGrpc.SERVICE_NAME)
+            .build());
+    assertThat(call.read().getFileDescriptorResponse().getFileDescriptorProtoList()).isNotEmpty();
     call.halfClose();
   }
 

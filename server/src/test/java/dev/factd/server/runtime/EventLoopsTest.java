@@ -3,11 +3,16 @@ package dev.factd.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.launcher.JavaProcess;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +40,38 @@ final class EventLoopsTest {
       resubmitUntilDone(loop, isFired);
       loop.schedule(2_000_000, () -> isFired.complete(true));
       assertThat(isFired.join()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "shard"})
+  void aTaskThatThrowsHaltsTheProcess(String loopName, @TempDir Path directory) throws Exception {
+    try (JavaProcess process =
+        JavaProcess.builder(FailingTask.class.getName(), directory.resolve("log"))
+            .addArguments(loopName)
+            .start()) {
+      assertThat(process.waitForExit(Duration.ofSeconds(50))).isTrue();
+      assertThat(process.getExitCode()).isEqualTo(FatalErrors.EXIT_CODE);
+      assertThat(process.readLogTail()).contains("broken invariant");
+    }
+  }
+
+  /** A process whose loop runs a task that throws. */
+  public static final class FailingTask {
+    private FailingTask() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+      EventLoops loops = new EventLoops();
+      Runnable task =
+          () -> {
+            throw new IllegalStateException("broken invariant");
+          };
+      if (arguments[0].equals("node")) {
+        loops.getNodeLoop().execute(task);
+      } else {
+        loops.getShardLoop(0).schedule(1, task);
+      }
+      new CountDownLatch(1).await();
     }
   }
 
