@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,6 +32,11 @@ public final class SimulationCommand implements Callable<Integer> {
 
   @Option(names = "--max-failures", description = "Stops after this many failed seeds.")
   private int maxFailureCount = 1;
+
+  @Option(
+      names = "--failure-pattern",
+      description = "Reports only the failures whose message contains this regular expression.")
+  private Pattern failurePattern = Pattern.compile("");
 
   @Option(names = "--trace", description = "Prints events: ${COMPLETION-CANDIDATES}.")
   private Scheduler.TraceLevel traceLevel = Scheduler.TraceLevel.NONE;
@@ -74,6 +80,9 @@ public final class SimulationCommand implements Callable<Integer> {
     try {
       summaries.add(Simulation.runSeed(seed, traceLevel));
     } catch (AssertionError failure) {
+      if (!failurePattern.matcher(String.valueOf(failure.getMessage())).find()) {
+        return;
+      }
       failureCount.incrementAndGet();
       if (seedCount == 1) {
         failure.printStackTrace(System.out);

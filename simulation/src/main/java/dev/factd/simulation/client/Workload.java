@@ -48,7 +48,8 @@ public final class Workload {
     this.catalog = catalog;
     this.graph = graph;
     RandomGraph.FUNCTIONS.forEach(function -> functionVersions.put(function, 1));
-    this.writeLoad = new WriteLoad(cluster, transport, catalog, graph, functionVersions);
+    this.writeLoad =
+        new WriteLoad(cluster, transport, catalog, graph, functionVersions, this::sendRead);
   }
 
   /** Creates the subscription from which the oracle learns every commit, then starts the load. */

@@ -31,6 +31,7 @@ final class WriteLoad {
   private final Catalog catalog;
   private final RandomGraph graph;
   private final Map<String, Integer> functionVersions;
+  private final Runnable onAcknowledgement;
   // The facts and functions with an unacknowledged change.
   private final Set<String> changingKeys = new HashSet<>();
 
@@ -39,7 +40,8 @@ final class WriteLoad {
       ClientTransport transport,
       Catalog catalog,
       RandomGraph graph,
-      Map<String, Integer> functionVersions) {
+      Map<String, Integer> functionVersions,
+      Runnable onAcknowledgement) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.random = scheduler.getRandom();
@@ -47,6 +49,7 @@ final class WriteLoad {
     this.catalog = catalog;
     this.graph = graph;
     this.functionVersions = functionVersions;
+    this.onAcknowledgement = onAcknowledgement;
   }
 
   /** Starts a random subset of the load's parts, which run while {@code isActive} holds. */
@@ -120,7 +123,7 @@ final class WriteLoad {
     if (scheduler.drawBoolean(0.25)) {
       compareAndSet(request);
     } else {
-      writer.sendWrite(request, response -> {});
+      writer.sendWrite(request, response -> onAcknowledgement.run());
     }
   }
 
@@ -133,7 +136,7 @@ final class WriteLoad {
           EvidenceRecord record = response.getRecords(0);
           request.addConditions(
               Condition.newBuilder().setKey(record.getKey()).setVersion(record.getVersion()));
-          new Writer(cluster, transport).sendWrite(request, unused -> {});
+          new Writer(cluster, transport).sendWrite(request, _ -> {});
         });
   }
 
@@ -195,6 +198,7 @@ final class WriteLoad {
               response -> {
                 changingKeys.remove(key);
                 onResponse.run();
+                onAcknowledgement.run();
               });
     }
   }

@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.consensus.Members;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
@@ -14,10 +15,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Injects overlapping faults. Each seed enables a random subset of the kinds. */
 public final class FaultInjector {
@@ -50,7 +54,9 @@ public final class FaultInjector {
                 this::partitionNetwork,
                 this::changeNetworkQuality,
                 () -> restartNode(drawTargetId()),
-                this::restartWithDamagedDisk,
+                // A damaged disk is a minority only while no group shrinks.
+                random.nextInt(4) > 0 ? this::restartWithDamagedDisk : this::changeShardVoters,
+                this::reelectLeader,
                 this::restartCluster,
                 () -> drawTargetProcess().pause(drawDurationNanos()),
                 () ->
@@ -161,6 +167,42 @@ public final class FaultInjector {
     backups.putIfAbsent(backupNodeId, consensus.copyDisk(backupNodeId));
   }
 
+  /** A leader loses its term and wins a later one, while its appends are still queued. */
+  private void reelectLeader() {
+    applyToReplica(
+        challenger -> {
+          long durationNanos = drawDurationNanos();
+          for (Replica leader : findLeaders()) {
+            if (leader.getGroupId() == challenger.getGroupId()) {
+              leader.delayAppends(durationNanos);
+              scheduler.schedule(durationNanos / 3, challenger::startElection);
+              scheduler.schedule(durationNanos * 2 / 3, leader::startElection);
+            }
+          }
+        });
+  }
+
+  /** Makes one step toward a random split of a shard's replicas into voters and learners. */
+  private void changeShardVoters() {
+    for (Replica leader : findLeaders()) {
+      Members members = consensus.getCommittedMembers(leader.getGroupId());
+      Map<Boolean, List<Integer>> split =
+          Stream.concat(members.voters().stream(), members.learners().stream())
+              .collect(Collectors.partitioningBy(nodeId -> scheduler.drawBoolean(0.7)));
+      Members target =
+          new Members(
+              Objects.requireNonNull(split.get(true)), Objects.requireNonNull(split.get(false)));
+      if (leader.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID && !target.voters().isEmpty()) {
+        scheduler.trace(() -> "group " + leader.getGroupId() + " moves toward " + target);
+        leader.changeMembers(target);
+      }
+    }
+  }
+
+  private List<Replica> findLeaders() {
+    return consensus.getReplicas().stream().filter(Replica::isLeader).toList();
+  }
+
   private void startNode(int nodeId) {
     cluster.startNode(nodeId);
     applyStepPauseProbability();
@@ -181,7 +223,7 @@ public final class FaultInjector {
 
   /** Prefers nodes that lead a group. */
   private int drawTargetId() {
-    List<Replica> leaders = consensus.getReplicas().stream().filter(Replica::isLeader).toList();
+    List<Replica> leaders = findLeaders();
     return leaders.isEmpty() || random.nextBoolean()
         ? cluster.drawNodeId()
         : scheduler.drawElement(leaders).getNodeId();

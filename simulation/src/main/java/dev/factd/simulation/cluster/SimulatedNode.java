@@ -145,14 +145,19 @@ public final class SimulatedNode implements Environment, NodeProbe {
     Network network = cluster.getNetwork();
     return matchesRootMajority(
         voter ->
-            network.isLinkDownSince(voter, nodeId, timeNanos)
-                || network.isLinkDownSince(nodeId, voter, timeNanos));
+            network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
+                || network.isLinkDownSince(nodeId, voter, Network.PEER_CHANNEL, timeNanos));
   }
 
   @Override
   public boolean isUnreachableSince(long timeNanos) {
+    Network network = cluster.getNetwork();
+    // A snapshot of the root group also tells a node which revisions are stable.
     return matchesRootMajority(
-        voter -> cluster.getNetwork().isLinkDownSince(voter, nodeId, timeNanos));
+        voter ->
+            network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
+                && network.isLinkDownSince(
+                    voter, nodeId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos));
   }
 
   private boolean matchesRootMajority(Predicate<Integer> otherVoterFilter) {

@@ -11,7 +11,6 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.simulation.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 
 /** Makes one replica's calls to its state machine: in order, possibly late, with snapshots. */
@@ -21,11 +20,10 @@ final class Applier {
   private final RaftLog log;
   private final EventLoop loop;
   private final StateMachine stateMachine;
-  private final Executor executor;
-  private final ArrayDeque<Runnable> delayedCalls = new ArrayDeque<>();
+  private final DelayQueue calls;
   private LogPosition position = LogPosition.EMPTY;
   private Members members;
-  private int activeDelayCount;
+  private int unreportedMembersCount;
   private boolean isCapturing;
   private boolean isCaughtUpQueued;
   private boolean hasCaughtUp;
@@ -44,7 +42,7 @@ final class Applier {
     this.log = log;
     this.loop = loop;
     this.stateMachine = stateMachine;
-    this.executor = executor;
+    this.calls = new DelayQueue(loop, executor);
     this.members = log.getSnapshot().members();
   }
 
@@ -55,6 +53,10 @@ final class Applier {
 
   boolean hasCaughtUp() {
     return hasCaughtUp;
+  }
+
+  boolean hasReportedMembers(Members expected) {
+    return unreportedMembersCount == 0 && members.equals(expected);
   }
 
   void loadSnapshot() {
@@ -114,13 +116,7 @@ final class Applier {
   }
 
   void delayCalls(long durationNanos) {
-    activeDelayCount++;
-    loop.schedule(
-        durationNanos,
-        () -> {
-          activeDelayCount--;
-          flushCalls();
-        });
+    calls.delayTasks(durationNanos);
   }
 
   void stop() {
@@ -129,7 +125,12 @@ final class Applier {
 
   private void reportMembers(Members next) {
     members = next;
-    queueCall(() -> stateMachine.onMembersChange(next));
+    unreportedMembersCount++;
+    queueCall(
+        () -> {
+          unreportedMembersCount--;
+          stateMachine.onMembersChange(next);
+        });
   }
 
   private void captureSnapshot(LogPosition capturedPosition, Members capturedMembers) {
@@ -150,19 +151,11 @@ final class Applier {
   }
 
   private void queueCall(Runnable call) {
-    delayedCalls.add(call);
-    flushCalls();
-  }
-
-  private void flushCalls() {
-    while (activeDelayCount == 0 && !delayedCalls.isEmpty()) {
-      Runnable call = delayedCalls.remove();
-      executor.execute(
-          () -> {
-            if (!isStopped) {
-              call.run();
-            }
-          });
-    }
+    calls.submitTask(
+        () -> {
+          if (!isStopped) {
+            call.run();
+          }
+        });
   }
 }

@@ -55,6 +55,7 @@ public final class Replica implements ConsensusGroup {
   private final EventLoop loop;
   private final Applier applier;
   private final Rejoin rejoin;
+  private final DelayQueue appendQueue;
   private final Set<Integer> votes = new HashSet<>();
   private final Map<Integer, Progress> followers = new TreeMap<>();
   private Role role = Role.FOLLOWER;
@@ -76,6 +77,7 @@ public final class Replica implements ConsensusGroup {
     this.log = log;
     this.loop = loop;
     this.applier = applier;
+    this.appendQueue = new DelayQueue(loop, this::submitTask);
     long firstQueryId = scheduler.getRandom().nextLong();
     this.rejoin = new Rejoin(nodeId, knownMembers, Set.of(), firstQueryId, new RejoinHost());
   }
@@ -91,6 +93,10 @@ public final class Replica implements ConsensusGroup {
 
   public int getNodeId() {
     return nodeId;
+  }
+
+  public int getGroupId() {
+    return groupId;
   }
 
   public boolean isLeader() {
@@ -112,9 +118,15 @@ public final class Replica implements ConsensusGroup {
     applier.delayCalls(durationNanos);
   }
 
+  /** Withholds calls to {@link #append}, as a full input queue of a Raft library does. */
+  public void delayAppends(long durationNanos) {
+    trace("delays appends for " + durationNanos / MILLISECOND + " ms");
+    appendQueue.delayTasks(durationNanos);
+  }
+
   @Override
   public void append(long term, byte[] payload) {
-    submitTask(
+    appendQueue.submitTask(
         () -> {
           if (isLeader() && log.term == term) {
             appendEntry(new RaftLog.Entry(term, ByteString.copyFrom(payload), getMembers()));
@@ -148,7 +160,7 @@ public final class Replica implements ConsensusGroup {
         () -> {
           if (isLeader()
               && applier.getPosition().term() == log.term
-              && log.getMembers(getCommitIndex()).equals(getMembers())) {
+              && applier.hasReportedMembers(getMembers())) {
             startMembersStep(target);
           }
         });
@@ -167,7 +179,7 @@ public final class Replica implements ConsensusGroup {
     } else if (leaving.contains(nodeId)) {
       transferLeadership(target.voters().getFirst());
     } else if (!leaving.isEmpty()) {
-      voters.remove(leaving.getFirst());
+      voters.remove(/* element */ leaving.getFirst());
     }
     Stream<Integer> learners = Stream.concat(target.learners().stream(), joining.stream());
     Members next = new Members(voters, learners.filter(id -> !voters.contains(id)).toList());

@@ -69,7 +69,7 @@ final class EvidenceLog {
       P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
           response.getRevision() > write.start.knownRevision(),
           () -> "write " + write.request + " began at " + write.start + " but got " + response);
-      Entry entry = getEntries(key).computeIfAbsent(response.getRevision(), unused -> new Entry());
+      Entry entry = getEntries(key).computeIfAbsent(response.getRevision(), _ -> new Entry());
       entry.writes.add(write);
       entry.change = change;
       entry.candidateValues.add(
@@ -237,6 +237,6 @@ final class EvidenceLog {
   }
 
   private NavigableMap<Long, Entry> getEntries(Key key) {
-    return entries.computeIfAbsent(key, unused -> new TreeMap<>());
+    return entries.computeIfAbsent(key, _ -> new TreeMap<>());
   }
 }

@@ -133,7 +133,7 @@ public final class History {
 
   /** Returns the notices of a fact by version. */
   public NavigableMap<Long, Notice> getNotices(String key) {
-    return notices.computeIfAbsent(key, unused -> new TreeMap<>());
+    return notices.computeIfAbsent(key, _ -> new TreeMap<>());
   }
 
   public List<Notice> getAllNotices() {

@@ -250,6 +250,6 @@ public final class HistoryChecker {
   }
 
   private NavigableMap<Long, Commit> getCommits(String key) {
-    return commits.computeIfAbsent(key, unused -> new TreeMap<>());
+    return commits.computeIfAbsent(key, _ -> new TreeMap<>());
   }
 }

@@ -65,10 +65,11 @@ public final class Network {
     released.forEach(Runnable::run);
   }
 
-  /** Returns whether every peer message in one direction was dropped since a scheduler time. */
-  public boolean isLinkDownSince(int senderId, int receiverId, long timeNanos) {
-    return dropFilterTimeNanos < timeNanos
-        && dropFilter.matches(senderId, receiverId, PEER_CHANNEL);
+  /**
+   * Returns whether every message of a channel in one direction was dropped since a scheduler time.
+   */
+  public boolean isLinkDownSince(int senderId, int receiverId, int channel, long timeNanos) {
+    return dropFilterTimeNanos < timeNanos && dropFilter.matches(senderId, receiverId, channel);
   }
 
   public long drawDelayNanos() {

@@ -57,7 +57,7 @@ class CoalescingTest {
               WriteRequest.newBuilder().addChanges(Writer.createPut(key, value)), responses::add);
           context.runFor(20 / hotKeys.size());
         }
-        context.startLookup(value % 3, "quote", 0);
+        var _ = context.startLookup(value % 3, "quote", 0);
         if (value % 200 == 0) {
           commitCounts.add(context.cluster.getHistory().getNotices("quote").size());
         }

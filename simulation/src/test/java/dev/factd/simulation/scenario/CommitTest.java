@@ -8,7 +8,6 @@ import static dev.factd.protocol.Outcome.OUTCOME_TOKEN_SUPERSEDED;
 import static dev.factd.simulation.runtime.Network.PEER_CHANNEL;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.simulation.scenario.TestCluster.LEASE_MILLIS;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
@@ -57,14 +56,10 @@ class CommitTest {
   void leaseExpiresOnLeadersClockBeforeAnyTimerFires(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
-      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER, 600);
       Job job = worker.takeJob();
 
-      context
-          .cluster
-          .getNode(SHARD_LEADER)
-          .getProcess()
-          .advanceClock((LEASE_MILLIS + 1) * MILLISECOND);
+      context.cluster.getNode(SHARD_LEADER).getProcess().advanceClock(600 * MILLISECOND);
 
       assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_LEASE_EXPIRED);
     }
@@ -103,7 +98,7 @@ class CommitTest {
       ManualWorker first = new ManualWorker(context, SHARD_LEADER);
       Job job = first.takeJob();
       context.network.holdMessages(matchNode(SHARD_LEADER, SHARD_GROUP));
-      first.startCommit(job);
+      var _ = first.startCommit(job);
       context.runFor(50);
       first.close();
       ManualWorker second = new ManualWorker(context, SHARD_LEADER);

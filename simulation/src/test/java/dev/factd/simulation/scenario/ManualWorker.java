@@ -27,12 +27,18 @@ final class ManualWorker {
   private boolean isSilent;
 
   ManualWorker(TestCluster context, int nodeId) {
+    this(context, nodeId, TestCluster.LEASE_MILLIS);
+  }
+
+  ManualWorker(TestCluster context, int nodeId, int leaseMillis) {
     this.context = context;
-    WorkRequest helloRequest = context.createWorkerSettings().createHelloRequest();
+    WorkRequest.Builder helloRequest =
+        context.createWorkerSettings().createHelloRequest().toBuilder();
+    helloRequest.getHelloBuilder().setLeaseMs(leaseMillis);
     hello = helloRequest.getHello();
     stream =
         new ClientStream<>(context.cluster, nodeId, NodeApi::openWorkSession, this::handleResponse);
-    stream.sendRequest(helloRequest);
+    stream.sendRequest(helloRequest.build());
     sendHeartbeats();
   }
 

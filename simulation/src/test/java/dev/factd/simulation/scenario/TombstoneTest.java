@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 
@@ -77,6 +78,22 @@ class TombstoneTest {
 
       assertThat(context.getStatus(0).getTombstoneCount()).isZero();
       assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+    }
+  }
+
+  @SeededTest
+  void explainReportsAbsentInputAfterItsTombstoneIsGone(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      context.writeChange(DELETE_RATE);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+
+      context.putEvidence("rate", 2);
+
+      assertThat(context.explainFact("quote").getTransitiveEvidenceList())
+          .containsExactly(VersionedKey.newBuilder().setKey("rate").build());
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
     }
   }
 
