@@ -112,6 +112,8 @@ public final class JavaProcess implements AutoCloseable {
               .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
       // As a variable, the class path keeps the command line short enough for ProcessHandle.Info.
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+      // Huge pages for off-heap tables, as in bin/factd.
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
       builder.environment().putAll(environment);
       Process process = builder.start();
       if (!isDetached) {

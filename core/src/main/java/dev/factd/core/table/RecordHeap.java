@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordHeap {
   private static final int PAGE_BITS = 16;
   private static final int PAGE_BYTES = 1 << PAGE_BITS;
-  private static final int MAX_PAGES_PER_ALLOCATION = 64;
+  private static final int MAX_PAGES_PER_ALLOCATION = 256;
   private static final int MAX_CELL_BYTES = 8192;
 
   // A handle holds the length above this bit, and the page and offset below it. A larger array
