@@ -63,7 +63,7 @@ final class Committer {
           .addOutcomes(outcome)
           .addVersions(isAccepted && isCommit(result) ? version : 0);
     }
-    leader.log.afterApplied(
+    leader.log.addCallback(
         () -> session.sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build()),
         () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
   }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderLog {
   private static final int MAX_ENTRY_BYTES = 1 << 20;
-  private static final int MAX_ENTRIES_IN_FLIGHT = 3;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  // An entry costs three fsyncs and a dozen thread wake-ups, as much as about fifty commits. So
+  // entries for which nobody waits keep this distance. See journal/batching.md.
+  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 
   private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
@@ -26,6 +32,7 @@ final class LeaderLog {
     final LongArrayList hashes = new LongArrayList();
     final List<Callback> callbacks = new ArrayList<>();
     int byteCount;
+    boolean isAwaited;
   }
 
   /** The last write of a fact. A null record is a delete. */
@@ -40,11 +47,14 @@ final class LeaderLog {
   private long bytesInFlight;
   private long ordinal;
   private long lastVersion;
+  private long flushedNanos;
   private boolean isFlushQueued;
+  private boolean isTimerSet;
 
   LeaderLog(ShardLeader leader, long lastVersion) {
     this.leader = leader;
     this.lastVersion = lastVersion;
+    this.flushedNanos = leader.loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
   }
 
   /** Returns the fact as it will be once everything written so far has applied. */
@@ -82,6 +92,9 @@ final class LeaderLog {
     }
     openBatch.hashes.add(hash);
     pendingWrites.put(hash, new PendingWrite(record, openBatch));
+    if (leader.lookups.hasWaiters(hash) || leader.watchers.hasWatchers(hash)) {
+      expediteEntry();
+    }
   }
 
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */
@@ -96,8 +109,29 @@ final class LeaderLog {
     return entry;
   }
 
-  /** Runs {@code onApplied} once everything written so far has applied, which may be now. */
+  /** Appends the pending write of a fact without delay, because a lookup or a repair needs it. */
+  void expedite(long hash) {
+    PendingWrite pending = pendingWrites.get(hash);
+    if (pending != null && pending.batch() == openBatch) {
+      expediteEntry();
+    }
+  }
+
+  private void expediteEntry() {
+    if (entry.getLength() > 0) {
+      openBatch.isAwaited = true;
+      queueFlush();
+    }
+  }
+
+  /** Like {@link #addCallback}, and appends the open entry without delay. */
   void afterApplied(Runnable onApplied, Runnable onLeaderStop) {
+    expediteEntry();
+    addCallback(onApplied, onLeaderStop);
+  }
+
+  /** Runs {@code onApplied} once everything written so far has applied, which may be now. */
+  void addCallback(Runnable onApplied, Runnable onLeaderStop) {
     Batch last = entry.getLength() > 0 ? openBatch : batchesInFlight.peekLast();
     if (last == null) {
       onApplied.run();
@@ -107,12 +141,26 @@ final class LeaderLog {
   }
 
   private void queueFlush() {
-    if (!isFlushQueued && batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+    if (isFlushQueued || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+      return;
+    }
+    long delayNanos = flushedNanos + ENTRY_INTERVAL_NANOS - leader.loop.getNanoTime();
+    if (openBatch.isAwaited || delayNanos <= 0) {
       isFlushQueued = true;
       leader.execute(
           () -> {
             isFlushQueued = false;
             flushEntry();
+          });
+    } else if (!isTimerSet) {
+      isTimerSet = true;
+      leader.schedule(
+          delayNanos,
+          () -> {
+            isTimerSet = false;
+            if (entry.getLength() > 0) {
+              queueFlush();
+            }
           });
     }
   }
@@ -126,6 +174,7 @@ final class LeaderLog {
       notices.clear();
     }
     byte[] payload = entry.takeBytes();
+    flushedNanos = leader.loop.getNanoTime();
     openBatch.byteCount = payload.length;
     bytesInFlight += payload.length;
     batchesInFlight.add(openBatch);

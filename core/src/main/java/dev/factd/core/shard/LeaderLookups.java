@@ -83,6 +83,7 @@ final class LeaderLookups {
   /** No answer is given while a write of the fact is pending: it may be visible elsewhere. */
   private boolean tryAnswer(Waiter waiter) {
     if (leader.log.isPending(waiter.hash)) {
+      leader.log.expedite(waiter.hash);
       return false;
     }
     Call call = waiter.call;
@@ -132,6 +133,10 @@ final class LeaderLookups {
               + " has filled the outbox");
     }
     return result.setStatus(FactStatus.FACT_STATUS_STALE);
+  }
+
+  boolean hasWaiters(long hash) {
+    return waiters.containsKey(hash);
   }
 
   void onFactApplied(long hash) {

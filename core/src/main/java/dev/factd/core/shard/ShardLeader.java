@@ -104,7 +104,7 @@ public final class ShardLeader {
     replica.host.getWorkerSessions().forEach(workers::addWorker);
     onConsumersChange();
     finder.startScan();
-    loop.schedule(TICK_NANOS, this::tick);
+    schedule(TICK_NANOS, this::tick);
   }
 
   void stop() {
@@ -117,12 +117,17 @@ public final class ShardLeader {
 
   /** Runs {@code action} later on the shard loop, unless the term has ended by then. */
   void execute(Runnable action) {
-    loop.execute(
-        () -> {
-          if (!isStopped) {
-            action.run();
-          }
-        });
+    loop.execute(() -> runUnlessStopped(action));
+  }
+
+  void schedule(long delayNanos, Runnable action) {
+    loop.schedule(delayNanos, () -> runUnlessStopped(action));
+  }
+
+  private void runUnlessStopped(Runnable action) {
+    if (!isStopped) {
+      action.run();
+    }
   }
 
   /** Returns the time of the last tick, for uses that need no better. */
@@ -131,9 +136,6 @@ public final class ShardLeader {
   }
 
   private void tick() {
-    if (isStopped) {
-      return;
-    }
     long now = loop.getNanoTime();
     tickNanos = now;
     finder.tick();
@@ -150,7 +152,7 @@ public final class ShardLeader {
       replica.host.sendToLeader(
           LeaderDirectory.ROOT_GROUP, PeerMessage.newBuilder().setRepairReport(report).build());
     }
-    loop.schedule(TICK_NANOS, this::tick);
+    schedule(TICK_NANOS, this::tick);
   }
 
   void onFactApplied(long hash) {

@@ -67,6 +67,10 @@ final class WatchServer {
     }
   }
 
+  boolean hasWatchers(long hash) {
+    return registrations.containsKey(hash);
+  }
+
   void onRevision() {
     for (int count = deferred.size(); count > 0; count--) {
       receiveWatches(deferred.remove());
@@ -99,6 +103,7 @@ final class WatchServer {
           leader.mail.openDraft(shard, record == null ? 0 : record.getBytes().length);
       WatchUpdate.Builder update = WatchUpdate.newBuilder().setHash(hash);
       if (leader.log.isPending(hash)) {
+        leader.log.expedite(hash);
         update.setStatus(InputStatus.INPUT_STATUS_PENDING);
       } else if (record == null) {
         update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
