@@ -9,8 +9,10 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.Topology;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.SimulatedCluster;
@@ -50,6 +52,7 @@ final class Convergence {
     scheduler.runFor(300 * MILLISECOND);
     waitForCalls();
     waitUntilEmpty(CLUSTER_CONVERGES, "nodes are not ready", this::findUnreadyNodes);
+    waitUntilEmpty(CLUSTER_CONVERGES, "replicas are misplaced", this::findPlacementErrors);
     GetRequest get = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
     transport.retryCall(api -> api.getEvidence(get), response -> {});
     workload.defineFacts(new FinalState(cluster.getHistory(), catalog).getUndeterminedKeys());
@@ -70,7 +73,7 @@ final class Convergence {
       waitUntilEmpty(CLUSTER_CONVERGES, "tombstones remain", this::findTombstones);
       waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
     }
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.getMembers()) {
       transport.sendCall(node.getNodeId(), api -> api.getEvidence(get), response -> {});
     }
     scheduler.runFor(POLL_NANOS);
@@ -98,22 +101,55 @@ final class Convergence {
     fetchStatuses().forEach(status -> scheduler.trace(status::toString));
     for (String key : catalog.getFactKeys()) {
       ExplainRequest request = ExplainRequest.newBuilder().setKey(key).build();
-      transport.sendCall(0, api -> api.explain(request), response -> {});
+      transport.sendCall(
+          cluster.getMemberIds().getFirst(), api -> api.explain(request), response -> {});
     }
     scheduler.runFor(POLL_NANOS);
   }
 
   private List<?> findUnreadyNodes() {
     List<NodeStatus> statuses = fetchStatuses();
-    return statuses.size() < cluster.getNodes().size()
+    return statuses.size() < cluster.getMembers().size()
         ? List.of("a node returns no status")
         : statuses.stream().filter(status -> !status.getIsReady()).toList();
+  }
+
+  /** Compares the layout with the requested members, the groups' voters and the disks. */
+  private List<String> findPlacementErrors() {
+    List<NodeStatus> statuses = fetchStatuses();
+    if (statuses.isEmpty() || statuses.getFirst().getTopology().getIsRebalancing()) {
+      return List.of("rebalancing: " + statuses.stream().map(NodeStatus::getTopology).findFirst());
+    }
+    Topology topology = statuses.getFirst().getTopology();
+    List<String> errors = new ArrayList<>();
+    List<Integer> nodeIds = topology.getNodesList().stream().map(NodeInfo::getId).toList();
+    if (!Set.copyOf(nodeIds).equals(Set.copyOf(cluster.getMemberIds()))) {
+      errors.add("the nodes are " + nodeIds + ", expected " + cluster.getMemberIds());
+    }
+    for (int groupId = 0; groupId <= topology.getShardsCount(); groupId++) {
+      List<Integer> expected =
+          groupId == 0
+              ? topology.getRootVotersList()
+              : topology.getShards(groupId - 1).getReplicasList();
+      List<Integer> voters = cluster.getConsensus().getCommittedMembers(groupId).voters();
+      if (!Set.copyOf(voters).equals(Set.copyOf(expected))
+          || voters.size() != cluster.getSettings().replicaCount()) {
+        errors.add("group " + groupId + " has the voters " + voters + ", expected " + expected);
+      }
+      for (int nodeId : nodeIds) {
+        if (cluster.getConsensus().hasLog(nodeId, groupId)
+            != (groupId == 0 || expected.contains(nodeId))) {
+          errors.add("node " + nodeId + " wrongly has or lacks the log of group " + groupId);
+        }
+      }
+    }
+    return errors;
   }
 
   private List<String> findStatusMismatches(FinalState expected) {
     LookupRequest request = LookupRequest.newBuilder().addAllKeys(catalog.getFactKeys()).build();
     Set<String> mismatches = new TreeSet<>();
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.getMembers()) {
       String suffix = " on node " + node.getNodeId();
       catalog.getFactKeys().forEach(key -> mismatches.add(key + suffix));
       transport.sendLookup(
@@ -147,10 +183,10 @@ final class Convergence {
 
   private List<NodeStatus> fetchStatuses() {
     List<NodeStatus> statuses = new ArrayList<>();
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.getMembers()) {
       transport.sendCall(node.getNodeId(), api -> api.getStatus(), statuses::add);
     }
-    scheduler.runUntil(() -> statuses.size() == cluster.getNodes().size(), 5 * SECOND);
+    scheduler.runUntil(() -> statuses.size() == cluster.getMembers().size(), 5 * SECOND);
     return List.copyOf(statuses);
   }
 }

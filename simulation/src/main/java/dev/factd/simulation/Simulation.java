@@ -3,6 +3,7 @@ package dev.factd.simulation;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
 import dev.factd.simulation.client.ClientTransport;
+import dev.factd.simulation.client.Operator;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.cluster.FaultInjector;
@@ -30,7 +31,7 @@ public final class Simulation {
   public static Summary runSeed(long seed, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runPhases(scheduler);
+      return runPhases(scheduler, seed % 3 == 0);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
           "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API"
@@ -43,8 +44,8 @@ public final class Simulation {
     }
   }
 
-  private static Summary runPhases(Scheduler scheduler) {
-    ClusterSettings settings = ClusterSettings.drawSettings(scheduler);
+  private static Summary runPhases(Scheduler scheduler, boolean hasMembershipChanges) {
+    ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
     RandomGraph.Shape shape = scheduler.drawElement(List.of(RandomGraph.Shape.values()));
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
@@ -59,7 +60,10 @@ public final class Simulation {
 
     FaultInjector faults = new FaultInjector(cluster);
     faults.start();
+    Operator operator = new Operator(cluster, transport);
+    operator.start();
     scheduler.runFor(scheduler.drawLogUniform(SECOND, 6 * SECOND));
+    operator.stop();
     faults.stop();
     workload.stop();
 

@@ -28,12 +28,18 @@ public final class Faults {
 
   private final Run run;
   private final Partitions partitions;
+  private final Membership membership;
   private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
   private final Map<Integer, Object> workerPauseLocks = new ConcurrentHashMap<>();
 
   Faults(Run run) {
     this.run = run;
     partitions = new Partitions(run);
+    membership = new Membership(run, partitions);
+  }
+
+  public Membership getMembership() {
+    return membership;
   }
 
   /** ROLLBACK_NODE needs an earlier {@link LocalNode#saveDataDirectory}. */
@@ -144,11 +150,8 @@ public final class Faults {
   }
 
   private boolean isReady(int nodeId) {
-    return run.getCluster()
-        .getNode(nodeId)
-        .fetchStatus()
-        .filter(NodeStatus::getIsReady)
-        .isPresent();
+    LocalNode node = run.getCluster().getNode(nodeId);
+    return node.isRemoved() || node.fetchStatus().filter(NodeStatus::getIsReady).isPresent();
   }
 
   /** Returns the time at which the node was resumed. */

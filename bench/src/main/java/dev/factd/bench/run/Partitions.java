@@ -18,6 +18,7 @@ final class Partitions {
   private final Run run;
   private final List<Partition> activePartitions = new ArrayList<>();
   private long lastChangeNanos;
+  private int voterChangeCount;
 
   Partitions(Run run) {
     this.run = run;
@@ -38,6 +39,20 @@ final class Partitions {
     }
   }
 
+  /** No minority window is recorded while the root voters may change. */
+  synchronized void beginVoterChange() {
+    recordMinorityWindows();
+    voterChangeCount++;
+  }
+
+  /** Extends the active partitions to any new node. */
+  synchronized void endVoterChange() throws IOException {
+    voterChangeCount--;
+    for (Partition partition : activePartitions) {
+      applyPartition(partition);
+    }
+  }
+
   private void applyPartition(Partition partition) throws IOException {
     LocalCluster cluster = run.getCluster();
     if (partition.isOneWay()) {
@@ -52,10 +67,10 @@ final class Partitions {
   private void recordMinorityWindows() {
     long startNanos = lastChangeNanos + ACTIVATION_DELAY.toNanos();
     long endNanos = System.nanoTime();
-    if (endNanos <= startNanos) {
+    if (endNanos <= startNanos || voterChangeCount > 0) {
       return;
     }
-    for (LocalNode node : run.getCluster().getNodes()) {
+    for (LocalNode node : run.getCluster().getMemberNodes()) {
       if (activePartitions.stream().anyMatch(partition -> isMinority(node.getId(), partition))) {
         run.getHistory()
             .append(new Event.Fault(Event.FaultKind.MINORITY, node.getId(), startNanos, endNanos));

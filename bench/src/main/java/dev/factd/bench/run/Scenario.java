@@ -47,18 +47,29 @@ final class Scenario {
   static void validateEvents(Workload workload) {
     for (int index = 0; index < workload.events().size(); index++) {
       Event event = workload.events().get(index);
-      if (event instanceof Event.AddNode || event instanceof Event.RemoveNode) {
+      long nodeCount =
+          workload.cluster().nodeCount() + countEarlierEvents(workload, event, Event.AddNode.class);
+      if (event instanceof Event.RemoveNode
+          && nodeCount - countEarlierEvents(workload, event, Event.RemoveNode.class)
+              <= workload.cluster().replicaCount()) {
         throw new WorkloadException(
-            "events[" + index + "].type: add_node and remove_node are not supported");
+            "events[%d]: remove_node would leave fewer nodes than cluster.replicas (%d)"
+                .formatted(index, workload.cluster().replicaCount()));
       }
       for (Event.Target target : listTargets(event)) {
-        if (target.index() >= workload.cluster().nodeCount()) {
+        if (target.index() >= nodeCount) {
           throw new WorkloadException(
-              "events[%d]: target %d is not below cluster.nodes (%d)"
-                  .formatted(index, target.index(), workload.cluster().nodeCount()));
+              "events[%d]: target %d is not below cluster.nodes plus the added nodes (%d)"
+                  .formatted(index, target.index(), nodeCount));
         }
       }
     }
+  }
+
+  private static long countEarlierEvents(Workload workload, Event event, Class<?> type) {
+    return workload.events().stream()
+        .filter(other -> type.isInstance(other) && other.atSeconds() < event.atSeconds())
+        .count();
   }
 
   /** Returns after the traffic, the events and {@code extraActions} have ended. */
@@ -99,6 +110,7 @@ final class Scenario {
     return switch (event) {
       case Event.NodeFault fault -> List.of(fault.target());
       case Event.Partition partition -> partition.targets();
+      case Event.RemoveNode removal -> List.of(removal.target());
       default -> List.of();
     };
   }
@@ -181,14 +193,18 @@ final class Scenario {
       case Event.UpgradeFunction upgrade -> upgradeFunction(graph.getFamily(upgrade.facts()));
       case Event.StopSubscriber stop ->
           faults.stopSubscriber(stop.index(), toDuration(stop.durationSeconds()));
-      case Event.AddNode _, Event.RemoveNode _ ->
-          throw new IllegalStateException("validateEvents refuses " + event);
+      case Event.AddNode _ -> faults.getMembership().addNode(run.getCluster().startNewNode());
+      case Event.RemoveNode removal -> {
+        int nodeId = resolveTargets(List.of(removal.target()), random).getFirst();
+        faults.getMembership().removeNode(run.getCluster().getNode(nodeId));
+      }
     }
   }
 
   private boolean canControlTarget(Event event) {
     return switch (event) {
-      case Event.NodeFault _, Event.Partition _ -> run.hasLocalCluster();
+      case Event.NodeFault _, Event.Partition _, Event.AddNode _, Event.RemoveNode _ ->
+          run.hasLocalCluster();
       case Event.WorkerFault _, Event.StopSubscriber _ -> run.getParticipants().isLocal();
       default -> true;
     };
@@ -271,6 +287,7 @@ final class Scenario {
     }
     List<Integer> candidates = shuffleIndexes(run.getCluster().getNodes().size(), random);
     candidates.removeAll(nodeIds);
+    candidates.removeIf(nodeId -> run.getCluster().getNode(nodeId).isRemoved());
     nodeIds.addAll(candidates.subList(0, Math.min(randomCount, candidates.size())));
     return nodeIds.stream().distinct().toList();
   }

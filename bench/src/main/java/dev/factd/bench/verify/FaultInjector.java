@@ -4,6 +4,7 @@ import dev.factd.bench.control.Role;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.run.Faults;
 import dev.factd.bench.run.Run;
+import dev.factd.bench.run.RunAction;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event.NodeFault;
 import dev.factd.checker.history.Event;
@@ -80,6 +81,10 @@ final class FaultInjector {
       case FULL_OUTBOX -> {
         return fillOutbox();
       }
+      case ADD_NODE -> {
+        return addNode();
+      }
+      case REMOVE_NODE -> removeNode(node);
     }
     return true;
   }
@@ -91,6 +96,32 @@ final class FaultInjector {
         .map(ShardInfo::getReplicasList)
         .filter(replicas -> replicas.stream().filter(voters::contains).count() <= voters.size() / 2)
         .toList();
+  }
+
+  private boolean addNode() throws Exception {
+    if (run.getCluster().getMemberNodes().size() > run.getWorkload().cluster().nodeCount() + 1) {
+      return false;
+    }
+    LocalNode node = run.getCluster().startNewNode();
+    runWithOptionalCrash(node, _ -> faults.getMembership().addNode(node));
+    return true;
+  }
+
+  private void removeNode(LocalNode node) throws Exception {
+    if (run.getCluster().getMemberNodes().size() == run.getWorkload().cluster().replicaCount()) {
+      addNode();
+    }
+    runWithOptionalCrash(node, _ -> faults.getMembership().removeNode(node));
+  }
+
+  /** Every second time, kills and restarts {@code node} while its replicas move. */
+  private void runWithOptionalCrash(LocalNode node, RunAction change) throws Exception {
+    Future<?> thread = run.startThread("verify-membership", change);
+    if (random.nextBoolean()) {
+      Thread.sleep(duration);
+      faults.injectNodeFault(NodeFault.Kind.KILL_NODE, node.getId(), duration);
+    }
+    thread.get();
   }
 
   private void delayMessages(LocalNode node) throws IOException, InterruptedException {
@@ -135,7 +166,7 @@ final class FaultInjector {
   }
 
   private void killCluster() throws IOException, InterruptedException {
-    List<LocalNode> nodes = run.getCluster().getNodes();
+    List<LocalNode> nodes = run.getCluster().getMemberNodes();
     long startNanos = beginOutage(nodes);
     nodes.parallelStream().forEach(LocalNode::kill);
     endOutage(nodes, FaultKind.NODE_DOWN, startNanos);

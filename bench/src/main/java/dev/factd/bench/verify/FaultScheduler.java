@@ -6,6 +6,7 @@ import dev.factd.bench.run.Measurements;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.verify.FaultType.Scope;
 import dev.factd.launcher.LocalNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
@@ -31,6 +33,10 @@ final class FaultScheduler {
   private final Semaphore nodePermits = new Semaphore(MAX_NODE_FAULT_COUNT);
   private final Semaphore diskPermit = new Semaphore(1);
   private final Semaphore subscriberPermit = new Semaphore(1);
+  private final Semaphore membershipPermit = new Semaphore(1);
+
+  // The members that have a saved data directory.
+  private final List<LocalNode> targets = new CopyOnWriteArrayList<>();
   private final Set<LocalNode> faultyNodes = ConcurrentHashMap.newKeySet();
 
   FaultScheduler(List<FaultType> types) {
@@ -44,10 +50,7 @@ final class FaultScheduler {
 
   /** Returns after the run's window, when every fault has ended and every node is ready. */
   void injectFaults(Run run) throws Exception {
-    for (LocalNode node : run.getCluster().getNodes()) {
-      node.saveDataDirectory();
-      run.getCluster().waitUntilReady(READY_TIMEOUT);
-    }
+    updateTargets(run);
     SplittableRandom random = new SplittableRandom(run.getGraph().deriveSeed("faults"));
     List<FaultType> remainingTypes = new ArrayList<>();
     List<Future<?>> threads = new ArrayList<>();
@@ -77,10 +80,22 @@ final class FaultScheduler {
     run.getCluster().waitUntilReady(READY_TIMEOUT);
   }
 
+  private void updateTargets(Run run) throws IOException, InterruptedException, TimeoutException {
+    targets.removeIf(LocalNode::isRemoved);
+    for (LocalNode node : run.getCluster().getMemberNodes()) {
+      if (!targets.contains(node)) {
+        node.saveDataDirectory();
+        run.getCluster().waitUntilReady(List.of(node), READY_TIMEOUT);
+        targets.add(node);
+      }
+    }
+  }
+
   private List<Semaphore> listPermits(Scope scope) {
     return switch (scope) {
       case NODE -> List.of(nodePermits);
       case DISK -> List.of(diskPermit, nodePermits);
+      case MEMBERSHIP -> List.of(membershipPermit, nodePermits);
       case CLUSTER -> Collections.nCopies(MAX_NODE_FAULT_COUNT, nodePermits);
       case SUBSCRIBER -> List.of(subscriberPermit);
     };
@@ -98,6 +113,9 @@ final class FaultScheduler {
           } else {
             run.printProgress("%s does not count: its precondition did not hold", type);
           }
+          if (type.scope == Scope.MEMBERSHIP) {
+            updateTargets(run);
+          }
           requireRejoins(run);
           if (isNodeReserved) {
             faultyNodes.remove(node);
@@ -108,10 +126,10 @@ final class FaultScheduler {
 
   /** Selects a node without a fault; one time in three the root leader, if that has none. */
   private LocalNode selectNode(Run run, SplittableRandom random) {
-    List<LocalNode> nodes = new ArrayList<>(run.getCluster().getNodes());
+    List<LocalNode> nodes = new ArrayList<>(targets);
     Collections.shuffle(nodes, random);
     if (random.nextInt(3) == 0) {
-      run.getCluster().findRootLeader().ifPresent(nodes::addFirst);
+      run.getCluster().findRootLeader().filter(targets::contains).ifPresent(nodes::addFirst);
     }
     nodes.removeAll(faultyNodes);
     return nodes.getFirst();

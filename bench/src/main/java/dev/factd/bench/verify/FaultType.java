@@ -20,13 +20,17 @@ enum FaultType {
   SHARD_IN_MINORITY(Scope.CLUSTER),
   EMPTY_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
   OLD_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
-  FULL_OUTBOX(Scope.SUBSCRIBER);
+  FULL_OUTBOX(Scope.SUBSCRIBER),
+  ADD_NODE(Scope.MEMBERSHIP),
+  REMOVE_NODE(Scope.MEMBERSHIP);
 
   /** What a fault needs for itself until its nodes have caught up. */
   enum Scope {
     NODE,
     /** A node, and the permit to damage a disk. */
     DISK,
+    /** A node, and the permit to change the membership. */
+    MEMBERSHIP,
     /** Every node. */
     CLUSTER,
     SUBSCRIBER

@@ -14,6 +14,7 @@ import dev.factd.protocol.NoticeBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
@@ -33,17 +34,22 @@ final class PinnedTraffic {
   private final Run run;
   private final Graph graph;
   private final Family prices;
-  private final List<PinnedClient> clients;
+  private final List<PinnedClient> clients = new CopyOnWriteArrayList<>();
   private volatile boolean isStopped;
 
   private PinnedTraffic(Run run) {
     this.run = run;
     graph = run.getGraph();
     prices = graph.getFamily(VerifyWorkload.PRICE);
-    clients =
-        run.getCluster().getNodes().stream()
-            .map(node -> new PinnedClient(node, graph, run.getHistory()))
-            .toList();
+    connectToNewNodes();
+  }
+
+  /** A node that is added later gets reads, also before it has joined, but no writer thread. */
+  private void connectToNewNodes() {
+    while (clients.size() < run.getCluster().getNodes().size()) {
+      clients.add(
+          new PinnedClient(run.getCluster().getNode(clients.size()), graph, run.getHistory()));
+    }
   }
 
   /** Sends the traffic while {@code action} runs. The cluster must be ready before and after. */
@@ -80,6 +86,7 @@ final class PinnedTraffic {
 
   private void sendReads(SplittableRandom random) throws InterruptedException {
     while (!isStopped) {
+      connectToNewNodes();
       for (PinnedClient client : clients) {
         client.startLookup(random.nextInt(graph.getFactCount()));
         if (random.nextInt(4) == 0) {

@@ -88,12 +88,15 @@ class WorkloadParserTest {
   }
 
   @Test
-  void membershipEventIsRefusedBeforeAnyProcessStarts() {
-    Workload workload = WorkloadParser.parseFile(SMOKE).withEvents(List.of(new Event.AddNode(1)));
+  void removalOfANeededNodeIsRefusedBeforeAnyProcessStarts() {
+    Workload workload =
+        WorkloadParser.parseFile(SMOKE)
+            .withEvents(
+                List.of(new Event.RemoveNode(1, new Event.Target(Event.Target.Kind.LEADER, 0))));
     PrintWriter progress = new PrintWriter(new StringWriter());
 
     assertThatThrownBy(
             () -> BenchRunner.runWorkload(workload, new BenchOptions(), List.of(), progress))
-        .hasMessageContaining("add_node and remove_node are not supported");
+        .hasMessageContaining("remove_node would leave fewer nodes");
   }
 }

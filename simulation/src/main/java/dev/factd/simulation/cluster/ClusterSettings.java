@@ -11,11 +11,13 @@ import java.util.stream.IntStream;
 /**
  * The layout and the settings of a simulated cluster.
  *
+ * @param spareNodeCount nodes that run from the start and wait until they are added
  * @param shardLoopCount the number of loops that the shards of one node share
  * @param maxClockDrift the largest relative error of a clock's rate
  */
 public record ClusterSettings(
     int nodeCount,
+    int spareNodeCount,
     int replicaCount,
     int shardCount,
     int shardLoopCount,
@@ -24,12 +26,13 @@ public record ClusterSettings(
     double maxClockDrift,
     RaftSettings raft) {
 
-  public static ClusterSettings drawSettings(Scheduler scheduler) {
+  public static ClusterSettings drawSettings(Scheduler scheduler, boolean hasSpareNodes) {
     int nodeCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 6));
     int replicaCount = nodeCount < 5 ? nodeCount : scheduler.drawElement(List.of(3, 3, 5));
     int shardCount = scheduler.drawElement(List.of(1, 1, 2, 2, 3, 4, 5, 6));
     return new ClusterSettings(
         nodeCount,
+        hasSpareNodes ? scheduler.getRandom().nextInt(1, 5) : 0,
         replicaCount,
         shardCount,
         scheduler.getRandom().nextInt(shardCount) + 1,
@@ -39,16 +42,19 @@ public record ClusterSettings(
         RaftSettings.drawSettings(scheduler));
   }
 
+  public static NodeInfo createNodeInfo(int nodeId) {
+    return NodeInfo.newBuilder()
+        .setId(nodeId)
+        .setClientAddress("node" + nodeId + ":1")
+        .setPeerAddress("node" + nodeId + ":2")
+        .build();
+  }
+
+  /** With spare nodes, the dead node timeout is so short that faults move replicas too. */
   NodeConfig createNodeConfig(int nodeId) {
     List<NodeInfo> nodes =
-        IntStream.range(0, nodeCount)
-            .mapToObj(
-                id ->
-                    NodeInfo.newBuilder()
-                        .setId(id)
-                        .setClientAddress("node" + id + ":1")
-                        .setPeerAddress("node" + id + ":2")
-                        .build())
+        IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
+            .mapToObj(ClusterSettings::createNodeInfo)
             .toList();
     return new NodeConfig(
         nodeId,
@@ -57,7 +63,7 @@ public record ClusterSettings(
         replicaCount,
         outboxQuotaBytes,
         sweepIntervalMillis,
-        NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+        spareNodeCount > 0 ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
         Set.of());
   }
 }

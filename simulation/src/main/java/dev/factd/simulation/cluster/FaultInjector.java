@@ -4,7 +4,6 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
-import dev.factd.consensus.Members;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
@@ -15,13 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Injects overlapping faults. Each seed enables a random subset of the kinds. */
 public final class FaultInjector {
@@ -54,8 +50,7 @@ public final class FaultInjector {
                 this::partitionNetwork,
                 this::changeNetworkQuality,
                 () -> restartNode(drawTargetId()),
-                // A damaged disk is a minority only while no group shrinks.
-                random.nextInt(4) > 0 ? this::restartWithDamagedDisk : this::changeShardVoters,
+                this::restartWithDamagedDisk,
                 this::reelectLeader,
                 this::restartCluster,
                 () -> drawTargetProcess().pause(drawDurationNanos()),
@@ -98,7 +93,7 @@ public final class FaultInjector {
 
   private void partitionNetwork() {
     Set<Integer> side = new TreeSet<>(Set.of(drawTargetId()));
-    while (scheduler.drawBoolean(0.1 * cluster.getNodes().size())) {
+    while (scheduler.drawBoolean(Math.min(0.7, 0.1 * cluster.getNodes().size()))) {
       side.add(cluster.drawNodeId());
     }
     boolean dropsOutbound = scheduler.drawBoolean(0.8);
@@ -180,23 +175,6 @@ public final class FaultInjector {
             }
           }
         });
-  }
-
-  /** Makes one step toward a random split of a shard's replicas into voters and learners. */
-  private void changeShardVoters() {
-    for (Replica leader : findLeaders()) {
-      Members members = consensus.getCommittedMembers(leader.getGroupId());
-      Map<Boolean, List<Integer>> split =
-          Stream.concat(members.voters().stream(), members.learners().stream())
-              .collect(Collectors.partitioningBy(nodeId -> scheduler.drawBoolean(0.7)));
-      Members target =
-          new Members(
-              Objects.requireNonNull(split.get(true)), Objects.requireNonNull(split.get(false)));
-      if (leader.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID && !target.voters().isEmpty()) {
-        scheduler.trace(() -> "group " + leader.getGroupId() + " moves toward " + target);
-        leader.changeMembers(target);
-      }
-    }
   }
 
   private List<Replica> findLeaders() {

@@ -1,11 +1,14 @@
 package dev.factd.simulation.cluster;
 
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.History;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The nodes of a simulation, with their network and their replicated logs. */
 public final class SimulatedCluster {
@@ -15,6 +18,12 @@ public final class SimulatedCluster {
   private final SimulatedConsensus consensus;
   private final History history;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Integer> memberIds = new ArrayList<>();
+
+  /** For each generation, its root voters and the time at which a node first had it. */
+  private final TreeMap<Long, VoterSet> voterSets = new TreeMap<>();
+
+  private record VoterSet(List<Integer> voters, long timeNanos) {}
 
   /** Starts all nodes with empty disks. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -23,9 +32,38 @@ public final class SimulatedCluster {
     this.network = new Network(scheduler);
     this.consensus = new SimulatedConsensus(scheduler, network, settings.raft());
     this.history = new History(scheduler);
-    for (int nodeId = 0; nodeId < settings.nodeCount(); nodeId++) {
+    for (int nodeId = 0; nodeId < settings.nodeCount() + settings.spareNodeCount(); nodeId++) {
       nodes.add(new SimulatedNode(this, nodeId));
     }
+    IntStream.range(0, settings.nodeCount()).forEach(memberIds::add);
+  }
+
+  /** Returns the mutable list of the nodes that are members once all requests are carried out. */
+  public List<Integer> getMemberIds() {
+    return memberIds;
+  }
+
+  public List<SimulatedNode> getMembers() {
+    return memberIds.stream().map(this::getNode).toList();
+  }
+
+  void recordLayout(ClusterLayout layout) {
+    if (layout.getGeneration() > 0) {
+      voterSets.putIfAbsent(
+          layout.getGeneration(), new VoterSet(layout.getVotersList(), scheduler.getTimeNanos()));
+    }
+  }
+
+  /** Returns the root voters of every layout that has been the newest since {@code timeNanos}. */
+  List<List<Integer>> listVoterSetsSince(long timeNanos) {
+    List<List<Integer>> result = new ArrayList<>();
+    for (VoterSet voterSet : voterSets.reversed().values()) {
+      result.add(voterSet.voters);
+      if (voterSet.timeNanos < timeNanos) {
+        break;
+      }
+    }
+    return result;
   }
 
   /** Returns the newest run of a node, which may have crashed. */

@@ -102,6 +102,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public void updateLayout(ClusterLayout layout) {
+    cluster.recordLayout(layout);
     peerIds = Layouts.listNodeIds(layout);
     cluster.getConsensus().saveLayout(nodeId, layout);
     if (Layouts.isFormerNode(layout, nodeId)) {
@@ -144,6 +145,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   public boolean isInMinoritySince(long timeNanos) {
     Network network = cluster.getNetwork();
     return matchesRootMajority(
+        timeNanos,
         voter ->
             network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
                 || network.isLinkDownSince(nodeId, voter, Network.PEER_CHANNEL, timeNanos));
@@ -154,17 +156,24 @@ public final class SimulatedNode implements Environment, NodeProbe {
     Network network = cluster.getNetwork();
     // A snapshot of the root group also tells a node which revisions are stable.
     return matchesRootMajority(
+        timeNanos,
         voter ->
             network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
                 && network.isLinkDownSince(
                     voter, nodeId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos));
   }
 
-  private boolean matchesRootMajority(Predicate<Integer> otherVoterFilter) {
-    List<Integer> voters =
-        cluster.getConsensus().getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters();
-    return voters.stream().filter(voter -> voter != nodeId).filter(otherVoterFilter).count()
-        > voters.size() / 2;
+  /** Returns whether the voters that do not match form no majority, in any recent layout. */
+  private boolean matchesRootMajority(long timeNanos, Predicate<Integer> otherVoterFilter) {
+    return cluster.listVoterSetsSince(timeNanos).stream()
+        .allMatch(
+            voters ->
+                2
+                        * voters.stream()
+                            .filter(voter -> voter != nodeId)
+                            .filter(otherVoterFilter)
+                            .count()
+                    >= voters.size());
   }
 
   @Override

@@ -177,7 +177,7 @@ public final class Replica implements ConsensusGroup {
         voters.add(joining.getFirst());
       }
     } else if (leaving.contains(nodeId)) {
-      transferLeadership(target.voters().getFirst());
+      sendMessage(scheduler.drawElement(target.voters()), Replica::campaign);
     } else if (!leaving.isEmpty()) {
       voters.remove(/* element */ leaving.getFirst());
     }

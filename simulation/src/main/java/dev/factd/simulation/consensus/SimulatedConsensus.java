@@ -102,6 +102,10 @@ public final class SimulatedConsensus {
         .allMatch(replica -> replica != null && replica.hasCaughtUp());
   }
 
+  public boolean hasLog(int nodeId, int groupId) {
+    return getDisk(nodeId).logs.containsKey(groupId);
+  }
+
   public Disk copyDisk(int nodeId) {
     Disk copy = new Disk();
     copy.layout = getDisk(nodeId).layout;

@@ -83,7 +83,7 @@ final class TestCluster implements AutoCloseable {
         new SimulatedCluster(
             scheduler,
             new ClusterSettings(
-                3, 3, shardCount, shardCount, outboxQuotaBytes, sweepIntervalMillis, 0, raft));
+                3, 0, 3, shardCount, shardCount, outboxQuotaBytes, sweepIntervalMillis, 0, raft));
     network = cluster.getNetwork();
     transport = new ClientTransport(cluster);
     writer = new Writer(cluster, transport);
