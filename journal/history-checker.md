@@ -35,6 +35,9 @@ evaluation would report a violation.
   stamp must follow the pause's end. Found by rereading, before any run.
 - **Default limits suffice for a fault run.** With a 64 MiB snapshot interval no snapshot existed to corrupt, and a
   64 KiB outbox quota was not reached in 40 s. A fault now counts only if its precondition was observed.
+- **A passing unit test shows that a rule is checked.** The SDK does not tell a worker which node granted a lease,
+  so the minority rule for leases and commits matched nothing in real runs. `factd verify` now records each
+  term's leader.
 
 ## Bugs found
 

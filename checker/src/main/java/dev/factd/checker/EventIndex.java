@@ -75,6 +75,8 @@ final class EventIndex {
     return switch (event) {
       case Event.Notice notice -> Objects.checkIndex(notice.fact(), factCount);
       case Event.FactEvent other -> factCount + Objects.checkIndex(other.fact(), factCount);
+      case Event.Leadership leadership ->
+          factCount + Objects.checkIndex(leadership.fact(), factCount);
       case Event.Write write -> getEvidenceGroup(write.evidence());
       case Event.EvidenceRead read -> getEvidenceGroup(read.evidence());
       case Event.FinalEvidence state -> getEvidenceGroup(state.evidence());

@@ -30,6 +30,7 @@ final class FactHistory {
   final NavigableMap<Long, Commit> commits = new TreeMap<>();
 
   Event.@Nullable FinalFact finalState;
+  private final List<Event.Leadership> leaderships = new ArrayList<>();
   private @Nullable LowerBounds announcedVersions;
 
   FactHistory(int fact, Run run, Evaluator evaluator, Findings findings) {
@@ -41,7 +42,8 @@ final class FactHistory {
     List<Event> events = run.index.readFactEvents(fact);
     notices.forEach(notice -> addCommit(notice.version()).notices.add(notice));
     events.forEach(this::addEvent);
-    findings.operationCount.add(notices.size() + events.size() - (finalState == null ? 0L : 1L));
+    findings.operationCount.add(
+        notices.size() + events.size() - leaderships.size() - (finalState == null ? 0L : 1L));
     for (Commit commit : commits.values()) {
       if (!commit.notices.isEmpty()) {
         commit.evaluation = evaluator.evaluate(fact, commit.getRevision());
@@ -71,6 +73,16 @@ final class FactHistory {
       announcedVersions = new LowerBounds(notices, Notice::receiveNanos, Notice::version);
     }
     return Math.max(announcedVersions.getBound(lookup.startNanos()), lookup.knownVersion());
+  }
+
+  /** Returns the node that granted {@code lease}, or {@link Event#ANY_NODE} if it is unknown. */
+  int findGrantingNode(Event.Lease lease) {
+    for (Event.Leadership leadership : leaderships) {
+      if (leadership.term() == lease.term()) {
+        return leadership.node();
+      }
+    }
+    return lease.node();
   }
 
   /** Returns the commit of {@code version} if a notice gave its revision. */
@@ -114,6 +126,8 @@ final class FactHistory {
       lookups.add(lookup);
     } else if (event instanceof Event.FinalFact state) {
       finalState = state;
+    } else if (event instanceof Event.Leadership leadership) {
+      leaderships.add(leadership);
     } else if (event instanceof Attempt attempt) {
       attempts.add(attempt);
       if (attempt.outcome() == Event.AttemptOutcome.ACCEPTED) {

@@ -2,6 +2,7 @@ package dev.factd.checker;
 
 import static dev.factd.checker.history.Event.ANY_NODE;
 
+import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.FaultKind;
 import dev.factd.checker.history.Event.Status;
 import dev.factd.checker.history.Event.WriteOutcome;
@@ -82,5 +83,15 @@ class QuorumValidatorTest extends HistoryFixture {
     addLookup(COST, 100, Status.REFUSED, 0, 0);
     addLookup(COST, 510, Status.VALID, 1, 10);
     assertLegal();
+  }
+
+  @Test
+  void attributesLeaseToLeaderOfItsTerm() throws IOException {
+    addFault(FaultKind.MINORITY, 2, 90, 500);
+    events.add(new Event.Leadership(QUOTE, 2, 1));
+    events.add(new Event.Leadership(QUOTE, 1, 2));
+    addAttempt(QUOTE, 11, 50, 100, 5);
+    addNotice(QUOTE, 5, 1, 110);
+    assertBrokenRules(Rule.P5_MINORITY);
   }
 }

@@ -91,11 +91,14 @@ public final class VerifyCommand implements Callable<Integer> {
       options.workDirectory = workDirectory;
     }
     FaultScheduler scheduler = new FaultScheduler(faultTypes);
-    RunAction action = run -> PinnedTraffic.sendDuring(run, scheduler::injectFaults);
+    List<RunAction> actions =
+        List.of(
+            run -> PinnedTraffic.sendDuring(run, scheduler::injectFaults),
+            run -> new LeadershipRecorder(run).recordLeaderships());
     PrintWriter output = commandLine.getOut();
     Report report;
     try {
-      report = BenchRunner.runWorkload(workload, options, List.of(action), commandLine.getErr());
+      report = BenchRunner.runWorkload(workload, options, actions, commandLine.getErr());
     } catch (ExecutionException e) {
       output.printf("Seed %d failed: %s%n", seed, e.getMessage());
       output.flush();
