@@ -57,7 +57,8 @@ final class WriteLoad {
     loadInitialState();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       Writer writer = new Writer(cluster, transport);
-      scheduler.repeatWhile(isActive, drawIntervalNanos(20, 500), () -> writeEvidence(writer));
+      scheduler.repeatWhile(
+          isActive, drawIntervalNanos(20, 500), () -> writeEvidence(writer, isActive));
     }
     for (int count = scheduler.drawElement(List.of(0, 0, 1, 3)); count > 0; count--) {
       Writer writer = new Writer(cluster, transport);
@@ -102,7 +103,7 @@ final class WriteLoad {
     defineFacts(keys);
   }
 
-  private void writeEvidence(Writer writer) {
+  private void writeEvidence(Writer writer, BooleanSupplier isActive) {
     if (writer.getUnacknowledgedCount() > 0) {
       return;
     }
@@ -121,18 +122,22 @@ final class WriteLoad {
       request.setMaxHoldMs(scheduler.drawElement(List.of(0, 0, 30)));
     }
     if (scheduler.drawBoolean(0.25)) {
-      compareAndSet(request);
+      compareAndSet(request, isActive);
     } else {
       writer.sendWrite(request, response -> onAcknowledgement.run());
     }
   }
 
-  private void compareAndSet(WriteRequest.Builder request) {
+  private void compareAndSet(WriteRequest.Builder request, BooleanSupplier isActive) {
     GetRequest get = GetRequest.newBuilder().addKeys(graph.drawEvidenceKey()).build();
     transport.sendCall(
         cluster.drawNodeId(),
         api -> api.getEvidence(get),
         response -> {
+          // A paused node may answer after the final state has been computed.
+          if (!isActive.getAsBoolean()) {
+            return;
+          }
           EvidenceRecord record = response.getRecords(0);
           request.addConditions(
               Condition.newBuilder().setKey(record.getKey()).setVersion(record.getVersion()));

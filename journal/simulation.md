@@ -1,0 +1,69 @@
+# Deterministic simulation
+
+## The problem
+
+The promises depend on races that real processes hit rarely and never repeat. The state machines are free
+of I/O, threads and clocks, so whole clusters can run under one seeded scheduler. The simulation was
+written against the interfaces and the `.proto` comments, before the state machines existed.
+
+## Decisions
+
+- **Record at the node's API, not in the clients.** An operation starts on arrival and ends on emission.
+  That is the tightest interval that a client could see, lost responses are still checked, and the
+  scenario tests get the oracle without further code.
+- **A black-box oracle.** Decoding the root log would give the order of writes within a revision, but
+  would tie the oracle to the format that it should judge. The price is that a version with two writers
+  that nobody read has an unknown value: 12,311 of 1,472,676 commits (0.8%) skip the value check.
+- **A small message-passing Raft, not an abstract log.** It runs the production `Rejoin`, and deposed
+  leaders and lost suffixes arise from partitions instead of being scripted. It has no pre-vote on purpose.
+- **Convergence is first judged from notices.** A lookup creates a task for a stale fact, so polling with
+  lookups would hide a lost wake-up.
+- **Each seed enables a random subset of faults and load.** With everything on at once, little commits.
+- **Mutants are compiled file by file**, ahead of the real classes on the class path. A Maven build for
+  each would add about 15 s.
+
+## Bugs found in the state machines
+
+Seed numbers refer to the commit at which each was found.
+
+| Found by | Symptom | Cause and fix |
+| --- | --- | --- |
+| `CLUSTER_CONVERGES`, about 1 seed in 25 | A fact stayed LEASED for ever | Closing a stream removed its offers and then revoked its leases, which listed the offers again. Leases of a removed worker are never checked for expiry. The leases now end first. |
+| `EXPLAIN_MATCHES_COMMIT`, about 1 seed in 4 | Explain gave a tombstone's revision as the version of an absent input | Absence was inferred from the current row. Closure versions now carry an absent bit. |
+| `P6_RECOVERING_NODE_REFUSES`, seed 77 | A restarted node returned VALID before its root replica had caught up | The answer was current, since the other voters supplied the entries, but P6 forbids it. A barrier now waits for the local replica. |
+| `P5_MINORITY_REFUSES`, seed 344 | A stream opened after a partition got leases | A barrier that started before the partition finished late, and granted to every stream. A stream is now admitted by a barrier that starts after it arrives. |
+| `CLUSTER_CONVERGES`, seed 17 | The only worker never got another lease | Its lease expired while its result waited for a barrier, and it was suspended until its next message. A worker without leases sends none. A suspension now ends after 10 s. |
+| `MalformedRequestTest` | A result with `fact_id` 0 stopped the node | Hash 0 matched an empty slot that still held an old value. The empty check now comes first. |
+| `STATUS_IS_JUSTIFIED`, seed 7186 | A deleted fact came back | A delayed copy of an answered define ran again. The same race let an old unsubscribe delete a new subscription, which breaks P4. Such calls now name a term, and run once in it. |
+| `CLUSTER_CONVERGES`, seed 5116 | The facts of a cycle alternated between STALE and FAILED for ever | The start and the end of a failure followed each other around the cycle at the same speed. A failure that returns is now held down for a growing time. |
+| `CLUSTER_CONVERGES`, seed 6381 | `tombstone_count` never reached 0 on one node | It counted queue entries, including those of keys written again. It now counts stored tombstones. |
+
+After these fixes, seeds 200,001 to 220,000 (253,171 faults, 1,472,676 commits, 12,489,927 lookups) gave
+one failure, the last false alarm below.
+
+## False alarms
+
+- A node whose messages were all dropped acknowledged a write. A retry had gone through another node, and
+  this node still received the result. The P5 check of writes now requires that the node receives nothing.
+- The same check fired when only peer messages were dropped (seed 1180): a Raft snapshot had told a learner
+  which revisions were stable. That node was not partitioned from the root group, so the check now requires
+  both kinds of traffic to be dropped. Leases and VALID results keep the stricter condition.
+- Facts were VALID where FAILED was expected (seed 212,618). A paused node answered the read of a
+  compare-and-set after the expected state had been computed, and the client then wrote. Clients now start
+  no write after the load has stopped.
+
+## What the mutants taught
+
+- Three of 20 survived the first run. Two were in fact caught, but by other invariants than the expected
+  ones, which used up the limit on failures; `--failure-pattern` fixed that.
+- The third removed the term check. The entry ordinal and the log's contract each guard the same thing,
+  so removing one check changes nothing. With all three removed, it needs a leader that loses its term and
+  wins another while its appends are queued. That became a fault of its own.
+- The leadership check first needed 703 seeds. After re-elections, and a read right after each
+  acknowledgement, were added together, it needed 23. Their separate effects were not measured.
+
+## Known and left
+
+A client that repeats Define, Subscribe or Unsubscribe on another node has no request id, so its first
+attempt may still take effect after the second has returned. The oracle treats each attempt as its own
+operation.
