@@ -57,6 +57,11 @@ final class CapacityController {
         (Math.min((double) computeNanos, 50 * PREFETCH_NANOS) - meanComputeNanos) * weight;
   }
 
+  /** Returns how long all slots together need for this many leases. */
+  long estimateRunNanos(int leaseCount) {
+    return (long) (leaseCount * meanComputeNanos / slotCount);
+  }
+
   /** Returns the capacity for the next interval, and starts that interval. */
   int updateCapacity(int shardCount) {
     int peakSum = Arrays.stream(peakCounts).sum();

@@ -39,8 +39,9 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
-  /** The shortest time between two flushes of results for which no lookup waits. */
-  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  // The bounds of the time between two flushes of results for which no lookup waits.
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A lease that waits longer for a slot is released, so that another worker can run it. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -230,7 +231,11 @@ final class Dispatcher {
   }
 
   private void flushResultsWhenDue() {
-    long delayNanos = flushNanos + FLUSH_INTERVAL_NANOS - System.nanoTime();
+    // Results free the capacity for new leases, so they can wait while the slots have work queued.
+    long queuedNanos = capacityController.estimateRunNanos(queue.estimateSize());
+    long intervalNanos =
+        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(MAX_FLUSH_INTERVAL_NANOS, queuedNanos / 3));
+    long delayNanos = flushNanos + intervalNanos - System.nanoTime();
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
     } else {

@@ -80,4 +80,9 @@ final class TaskQueue {
     }
     return removedTasks;
   }
+
+  /** May include tasks that were removed. */
+  int estimateSize() {
+    return permits.availablePermits();
+  }
 }

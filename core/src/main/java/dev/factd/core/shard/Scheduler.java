@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * or recommitted without a worker if their values are unchanged. Any other task waits for them.
  */
 final class Scheduler {
-  private static final int STEP_SIZE = 256;
+  private static final int STEP_SIZE = 128;
   private static final int MIN_WAITS_PER_TICK = 256;
 
   // The inputs of the last run are only a guess: the next run may not read the one that is stale.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * and finds what is already stale. Lookups never depend on it: they check closures themselves.
  */
 final class StaleFinder {
-  private static final int STEP_SIZE = 1024;
+  private static final int STEP_SIZE = 256;
 
   // The keys of a larger revision share one lane, and are not coalesced.
   private static final int MAX_LANES_PER_REVISION = 1024;
