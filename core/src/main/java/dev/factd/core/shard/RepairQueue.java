@@ -6,8 +6,7 @@ import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class RepairQueue {
   // One task in this many comes from the lanes even if tasks with a priority are queued.
   private static final int RESERVED_INTERVAL = 8;
-  private static final int MAX_REPORTED_CAUSES = 4096;
+  private static final int MAX_REPORTED_CAUSES = 128;
 
+  // The cause that changed last comes first.
   private final Long2ObjectLinkedOpenHashMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
   private final ArrayDeque<Lane> rotation = new ArrayDeque<>();
   private final Lane awaited = new Lane(Lane.UNKNOWN_CAUSE);
   private final Lane recentlyRead = new Lane(Lane.UNKNOWN_CAUSE);
   private long pollCount;
+  private long reportCount;
 
   Lane getLane(long cause) {
-    return lanes.computeIfAbsent(cause, _ -> new Lane(cause));
+    Lane lane = lanes.get(cause);
+    if (lane == null) {
+      lane = new Lane(cause);
+      lanes.putAndMoveToFirst(cause, lane);
+    }
+    return lane;
   }
 
   boolean isEmpty() {
@@ -78,7 +84,7 @@ final class RepairQueue {
   }
 
   void recordChange(long keyHash) {
-    Lane lane = lanes.get(keyHash);
+    Lane lane = lanes.getAndMoveToFirst(keyHash);
     if (lane != null) {
       lane.isChurning = lane.taskCount > 0;
       lane.hasDeadline = false;
@@ -106,20 +112,27 @@ final class RepairQueue {
             });
   }
 
-  /** Drops finished lanes, and describes the keys whose repairs are running. */
+  /** Drops finished lanes, and describes the keys that changed last and have repairs running. */
   RepairReport createReport() {
     RepairReport.Builder report = RepairReport.newBuilder();
-    List<Lane> finished = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
-      lane.linkedLanes.removeIf(linked -> linked.taskCount == 0);
+    Iterator<Lane> iterator = lanes.values().iterator();
+    // Under a backlog, only some reports visit all lanes.
+    int remaining = ++reportCount % 100 == 0 ? lanes.size() : MAX_REPORTED_CAUSES;
+    while (remaining > 0 && iterator.hasNext()) {
+      Lane lane = iterator.next();
+      if (!lane.linkedLanes.isEmpty()) {
+        lane.linkedLanes.removeIf(linked -> linked.taskCount == 0);
+      }
       if (lane.taskCount == 0 && lane.linkedLanes.isEmpty()) {
-        finished.add(lane);
-      } else if (KeyHash.getKind(lane.cause) != KeyHash.SEGMENT
+        iterator.remove();
+        continue;
+      }
+      remaining--;
+      if (KeyHash.getKind(lane.cause) != KeyHash.SEGMENT
           && report.getCausesCount() < MAX_REPORTED_CAUSES) {
         describeLane(lane, report);
       }
     }
-    finished.forEach(lane -> lanes.remove(lane.cause));
     return report.build();
   }
 

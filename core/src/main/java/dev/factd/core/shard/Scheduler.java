@@ -53,7 +53,7 @@ final class Scheduler {
     long now = leader.loop.getNanoTime();
     int count = 0;
     for (; count < STEP_SIZE && !leader.log.isFull() && !leader.delivery.isOutboxFull(); count++) {
-      Task task = leader.queue.pollTask(waitBudget > 0, now);
+      Task task = leader.queue.pollTask(waitBudget > 0 && leader.workers.canStartAny(), now);
       if (task == null) {
         break;
       }

@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 public final class ShardLeader {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
-  private static final int MAX_STATUS_TASK_COUNT = 10_000;
+  private static final int MAX_STATUS_TASK_COUNT = 256;
 
   final ShardReplica replica;
   final int shard;

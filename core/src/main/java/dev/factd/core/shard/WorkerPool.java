@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The connected workers and the functions that they offer. */
 final class WorkerPool {
@@ -19,6 +20,9 @@ final class WorkerPool {
   private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<FunctionState> functions =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  // The function for which canStartAny was last true.
+  private @Nullable FunctionState startable;
 
   WorkerPool(ShardLeader leader) {
     this.leader = leader;
@@ -123,6 +127,20 @@ final class WorkerPool {
       link.listOffers();
       leader.scheduler.requestGrants();
     }
+  }
+
+  /** Spares the search of all lanes while every worker is full. */
+  boolean canStartAny() {
+    if (startable != null && startable.staleCount > 0 && startable.canStart(Task.NORMAL)) {
+      return true;
+    }
+    for (FunctionState function : functions.values()) {
+      if (function.staleCount > 0 && function.canStart(Task.NORMAL)) {
+        startable = function;
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the number of leases that all workers together accept from this shard. */

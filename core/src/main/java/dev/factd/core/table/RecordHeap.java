@@ -80,6 +80,18 @@ final class RecordHeap {
     return (long) length << LENGTH_SHIFT | (long) page.index << PAGE_BITS | cell;
   }
 
+  /** Whether {@link #overwrite} can put an array of this length in the handle's cell. */
+  static boolean fitsCell(long handle, int length) {
+    return handle > 0 && getCellBytes((int) (handle >>> LENGTH_SHIFT)) == getCellBytes(length);
+  }
+
+  /** Reuses a cell, which saves a cache miss, and returns its new handle. */
+  long overwrite(long handle, byte[] source, int offset, int length) {
+    MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
+    MemorySegment.copy(source, offset, segment, ValueLayout.JAVA_BYTE, handle % PAGE_BYTES, length);
+    return (long) length << LENGTH_SHIFT | (handle & ((1L << LENGTH_SHIFT) - 1));
+  }
+
   /** The caller must not modify the result. */
   byte[] load(long handle) {
     if (handle < 0) {

@@ -19,7 +19,8 @@ public final class RecordTable {
   private final LongTable handles;
   private final RecordHeap heap = new RecordHeap();
 
-  // Held while a record is freed, which invalidates reads that may have seen its handle.
+  // Held while a record is freed or overwritten, which invalidates reads that may have seen its
+  // handle.
   private final StampedLock freeLock = new StampedLock();
 
   // While a snapshot is open: the original record of each hash that has changed since.
@@ -72,7 +73,14 @@ public final class RecordTable {
 
   public void put(long hash, byte[] source, int offset, int length) {
     preserveOriginal(hash);
-    free(handles.put(hash, heap.store(source, offset, length)));
+    long handle = handles.get(hash);
+    if (RecordHeap.fitsCell(handle, length)) {
+      long stamp = freeLock.writeLock();
+      handles.put(hash, heap.overwrite(handle, source, offset, length));
+      freeLock.unlockWrite(stamp);
+    } else {
+      free(handles.put(hash, heap.store(source, offset, length)));
+    }
   }
 
   public void remove(long hash) {

@@ -4,13 +4,18 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.InputStream;
+import java.util.List;
 
 /**
  * Refuses a request that does not parse with INVALID_ARGUMENT. By itself gRPC logs a stack trace
@@ -19,11 +24,49 @@ import io.grpc.StatusRuntimeException;
 final class MalformedRequestInterceptor implements ServerInterceptor {
   private MalformedRequestInterceptor() {}
 
-  /** Moves the parsing of {@code service}'s requests inside this interceptor. */
+  /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
   static ServerServiceDefinition wrapService(BindableService service) {
-    return ServerInterceptors.intercept(
-        ServerInterceptors.useInputStreamMessages(service.bindService()),
-        new MalformedRequestInterceptor());
+    ServerServiceDefinition original = service.bindService();
+    List<ServerMethodDefinition<?, ?>> methods =
+        original.getMethods().stream()
+            .<ServerMethodDefinition<?, ?>>map(MalformedRequestInterceptor::wrapMethod)
+            .toList();
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(original.getServiceDescriptor().getName())
+            .setSchemaDescriptor(original.getServiceDescriptor().getSchemaDescriptor());
+    methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+    ServerServiceDefinition.Builder wrapped = ServerServiceDefinition.builder(descriptor.build());
+    methods.forEach(wrapped::addMethod);
+    return ServerInterceptors.intercept(wrapped.build(), new MalformedRequestInterceptor());
+  }
+
+  // ServerInterceptors.useInputStreamMessages would also copy every response twice.
+  @SuppressWarnings("unchecked") // The interceptor passes only parsed requests to the handler.
+  private static <Q, R> ServerMethodDefinition<Object, R> wrapMethod(
+      ServerMethodDefinition<Q, R> definition) {
+    MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
+    MethodDescriptor.Marshaller<Object> marshaller =
+        new MethodDescriptor.Marshaller<>() {
+          @Override
+          public InputStream stream(Object request) {
+            return method.streamRequest((Q) request);
+          }
+
+          @Override
+          public Object parse(InputStream stream) {
+            try {
+              return method.parseRequest(stream);
+            } catch (StatusRuntimeException e) {
+              if (e.getCause() instanceof InvalidProtocolBufferException cause) {
+                return cause;
+              }
+              throw e;
+            }
+          }
+        };
+    return ServerMethodDefinition.create(
+        method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
+        (ServerCallHandler<Object, R>) definition.getServerCallHandler());
   }
 
   @Override
@@ -34,16 +77,16 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
 
       @Override
       public void onMessage(Q message) {
-        try {
-          super.onMessage(message);
-        } catch (StatusRuntimeException e) {
-          if (!(e.getCause() instanceof InvalidProtocolBufferException cause)) {
-            throw e;
-          }
+        if (isRefused) {
+          return;
+        }
+        if (message instanceof InvalidProtocolBufferException cause) {
           isRefused = true;
           call.close(
               Status.INVALID_ARGUMENT.withDescription("malformed request: " + cause.getMessage()),
               new Metadata());
+        } else {
+          super.onMessage(message);
         }
       }
 
