@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter that does not reply may hold a forgotten vote or acknowledgement, and complete a
  * majority with it later. So those that reply <i>fence</i> it: they refuse its requests until it
  * reports its state, and end its term if it is then a leader or a candidate.
+ *
+ * <p>Voters must change through a joint configuration. Otherwise a majority of the new voters could
+ * commit a change that no reply to a survey of the old ones reveals.
  */
 public final class Rejoin {
   /** The ticks for which a survey waits before it gives up on the silent voters. */

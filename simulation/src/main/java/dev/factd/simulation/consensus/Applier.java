@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.api.EventLoop;
 import dev.factd.simulation.runtime.Scheduler;
 import java.io.IOException;
@@ -43,7 +44,7 @@ final class Applier {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.calls = new DelayQueue(loop, executor);
-    this.members = log.getSnapshot().members();
+    this.members = log.getSnapshot().membership().getEffectiveMembers();
   }
 
   /** Returns the last position that has been queued for the state machine. */
@@ -69,7 +70,7 @@ final class Applier {
         throw new UncheckedIOException(error);
       }
     }
-    reportMembers(snapshot.members());
+    reportMembers(snapshot.membership().getEffectiveMembers());
   }
 
   void applyNextEntry() {
@@ -79,13 +80,13 @@ final class Applier {
     ByteString payload = entry.payload();
     if (payload != null) {
       queueCall(() -> stateMachine.applyEntry(index, entry.term(), payload.toByteArray()));
-    } else if (!entry.members().equals(members)) {
-      reportMembers(entry.members());
+    } else if (!entry.membership().getEffectiveMembers().equals(members)) {
+      reportMembers(entry.membership().getEffectiveMembers());
     }
     if (!isCapturing && index - log.getSnapshotIndex() >= settings.snapshotEntryCount()) {
       isCapturing = true;
       LogPosition capturedPosition = position;
-      queueCall(() -> captureSnapshot(capturedPosition, entry.members()));
+      queueCall(() -> captureSnapshot(capturedPosition, entry.membership()));
     }
   }
 
@@ -133,7 +134,7 @@ final class Applier {
         });
   }
 
-  private void captureSnapshot(LogPosition capturedPosition, Members capturedMembers) {
+  private void captureSnapshot(LogPosition capturedPosition, Membership membership) {
     StateMachine.Snapshot capture = stateMachine.captureSnapshot();
     loop.schedule(
         scheduler.drawLogUniform(100 * MICROSECOND, 300 * MILLISECOND),
@@ -145,7 +146,7 @@ final class Applier {
             throw new UncheckedIOException(error);
           }
           log.putSnapshot(
-              new RaftLog.Snapshot(capturedPosition, capturedMembers, output.toByteString()));
+              new RaftLog.Snapshot(capturedPosition, membership, output.toByteString()));
           isCapturing = false;
         });
   }

@@ -1,8 +1,8 @@
 package dev.factd.simulation.consensus;
 
 import com.google.protobuf.ByteString;
-import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.rejoin.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,21 +12,21 @@ final class RaftLog {
   static final int NO_VOTE = -1;
 
   /** An entry without a payload starts a term or changes the members. */
-  record Entry(long term, @Nullable ByteString payload, Members members) {}
+  record Entry(long term, @Nullable ByteString payload, Membership membership) {}
 
-  record Snapshot(LogPosition position, Members members, ByteString state) {}
+  record Snapshot(LogPosition position, Membership membership, ByteString state) {}
 
   long term;
   int votedFor = NO_VOTE;
   private Snapshot snapshot;
   private final List<Entry> entries = new ArrayList<>();
 
-  RaftLog(Members initialMembers) {
-    snapshot = new Snapshot(LogPosition.EMPTY, initialMembers, ByteString.EMPTY);
+  RaftLog(Membership initialMembership) {
+    snapshot = new Snapshot(LogPosition.EMPTY, initialMembership, ByteString.EMPTY);
   }
 
   RaftLog copyLog() {
-    RaftLog copy = new RaftLog(snapshot.members);
+    RaftLog copy = new RaftLog(snapshot.membership);
     copy.term = term;
     copy.votedFor = votedFor;
     copy.snapshot = snapshot;
@@ -57,9 +57,9 @@ final class RaftLog {
     return getPosition(getLastIndex());
   }
 
-  /** Returns the members after the entry at {@code index}. */
-  Members getMembers(long index) {
-    return index == getSnapshotIndex() ? snapshot.members : getEntry(index).members;
+  /** Returns the membership after the entry at {@code index}. */
+  Membership getMembership(long index) {
+    return index == getSnapshotIndex() ? snapshot.membership : getEntry(index).membership;
   }
 
   Entry getEntry(long index) {

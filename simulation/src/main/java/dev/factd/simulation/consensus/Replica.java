@@ -129,7 +129,7 @@ public final class Replica implements ConsensusGroup {
     appendQueue.submitTask(
         () -> {
           if (isLeader() && log.term == term) {
-            appendEntry(new RaftLog.Entry(term, ByteString.copyFrom(payload), getMembers()));
+            appendEntry(new RaftLog.Entry(term, ByteString.copyFrom(payload), getMembership()));
           }
         });
   }
@@ -160,6 +160,8 @@ public final class Replica implements ConsensusGroup {
         () -> {
           if (isLeader()
               && applier.getPosition().term() == log.term
+              && getMembership().previousVoters().isEmpty()
+              && log.getMembership(getCommitIndex()).equals(getMembership())
               && applier.hasReportedMembers(getMembers())) {
             startMembersStep(target);
           }
@@ -184,7 +186,10 @@ public final class Replica implements ConsensusGroup {
     Stream<Integer> learners = Stream.concat(target.learners().stream(), joining.stream());
     Members next = new Members(voters, learners.filter(id -> !voters.contains(id)).toList());
     if (!next.equals(getMembers())) {
-      appendEntry(new RaftLog.Entry(log.term, null, next));
+      // Voters change through a joint configuration, as in the production library.
+      List<Integer> previousVoters =
+          next.voters().equals(getMembers().voters()) ? List.of() : getMembers().voters();
+      appendEntry(new RaftLog.Entry(log.term, null, new Membership(next, previousVoters)));
     }
   }
 
@@ -224,7 +229,7 @@ public final class Replica implements ConsensusGroup {
   }
 
   private void campaign() {
-    if (isLeader() || !rejoin.isRestored() || !getMembers().voters().contains(nodeId)) {
+    if (isLeader() || !rejoin.isRestored() || !getMembership().listAllVoters().contains(nodeId)) {
       return;
     }
     long term = log.term + 1;
@@ -234,7 +239,7 @@ public final class Replica implements ConsensusGroup {
     log.votedFor = nodeId;
     resetElectionDeadline();
     votes.clear();
-    for (int voter : getMembers().voters()) {
+    for (int voter : getMembership().listAllVoters()) {
       if (voter != nodeId) {
         sendMessage(voter, peer -> peer.handleVoteRequest(nodeId, term, lastPosition));
       }
@@ -244,7 +249,7 @@ public final class Replica implements ConsensusGroup {
 
   private void handleVoteRequest(int candidateId, long term, LogPosition lastPosition) {
     if (!rejoin.mayVote(candidateId, term, lastPosition)
-        || (!getMembers().voters().contains(candidateId)
+        || (!getMembership().listAllVoters().contains(candidateId)
             && !lastPosition.isAtLeast(log.getLastPosition()))) {
       return;
     }
@@ -262,20 +267,22 @@ public final class Replica implements ConsensusGroup {
     if (role == Role.CANDIDATE
         && term == log.term
         && votes.add(voterId)
-        && votes.size() > getMembers().voters().size() / 2) {
+        && getMembership().listVoterSets().stream()
+            .allMatch(
+                voters -> voters.stream().filter(votes::contains).count() > voters.size() / 2)) {
       trace("leads in term " + term);
       consensus.checkLeader(groupId, term, nodeId);
       role = Role.LEADER;
       followers.clear();
-      appendEntry(new RaftLog.Entry(term, null, getMembers()));
+      appendEntry(new RaftLog.Entry(term, null, getMembership()));
     }
   }
 
   private void appendEntry(RaftLog.Entry entry) {
     long index = log.getLastIndex() + 1;
     log.putEntry(index, entry);
-    Set<Integer> peerIds = new HashSet<>(entry.members().voters());
-    peerIds.addAll(entry.members().learners());
+    Set<Integer> peerIds = new HashSet<>(entry.membership().listAllVoters());
+    peerIds.addAll(entry.membership().members().learners());
     peerIds.remove(nodeId);
     followers.keySet().retainAll(peerIds);
     for (int peerId : peerIds) {
@@ -362,12 +369,33 @@ public final class Replica implements ConsensusGroup {
       if (scheduler.drawBoolean(0.3)) {
         followers.keySet().forEach(this::sendEntries);
       }
+      completeVoterChange();
     }
   }
 
-  /** Returns the highest value that a majority of the voters has reached. */
+  /** Leaves a committed joint configuration, and steps down once this replica is no voter. */
+  private void completeVoterChange() {
+    Membership membership = getMembership();
+    if (!membership.equals(log.getMembership(getCommitIndex()))) {
+      return;
+    }
+    if (!membership.previousVoters().isEmpty()) {
+      appendEntry(new RaftLog.Entry(log.term, null, new Membership(getMembers(), List.of())));
+    } else if (!getMembers().voters().contains(nodeId)) {
+      becomeFollower();
+    }
+  }
+
+  /** Returns the highest value that a majority of each voter set has reached. */
   private long findMajorityValue(long ownValue, ToLongFunction<Progress> field) {
-    List<Integer> voters = getMembers().voters();
+    return getMembership().listVoterSets().stream()
+        .mapToLong(voters -> findMajorityValue(voters, ownValue, field))
+        .min()
+        .orElseThrow();
+  }
+
+  private long findMajorityValue(
+      List<Integer> voters, long ownValue, ToLongFunction<Progress> field) {
     long[] values = new long[voters.size()];
     Arrays.setAll(
         values,
@@ -421,7 +449,11 @@ public final class Replica implements ConsensusGroup {
   }
 
   private Members getMembers() {
-    return log.getMembers(log.getLastIndex());
+    return getMembership().members();
+  }
+
+  private Membership getMembership() {
+    return log.getMembership(log.getLastIndex());
   }
 
   private void sendMessage(int receiverId, Consumer<Replica> handler) {
@@ -435,8 +467,8 @@ public final class Replica implements ConsensusGroup {
   private final class RejoinHost implements Rejoin.Host {
     @Override
     public ReplicaState readState() {
-      Membership membership = new Membership(getMembers(), List.of());
-      return new ReplicaState(log.term, role != Role.FOLLOWER, log.getLastPosition(), membership);
+      return new ReplicaState(
+          log.term, role != Role.FOLLOWER, log.getLastPosition(), getMembership());
     }
 
     @Override

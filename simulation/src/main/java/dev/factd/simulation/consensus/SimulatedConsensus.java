@@ -4,6 +4,7 @@ import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
@@ -59,7 +60,10 @@ public final class SimulatedConsensus {
           Executor executor) {
         groups.putIfAbsent(groupId, new Group(knownMembers, new ArrayList<>(), new HashMap<>()));
         RaftLog log =
-            getDisk(nodeId).logs.computeIfAbsent(groupId, id -> new RaftLog(knownMembers));
+            getDisk(nodeId)
+                .logs
+                .computeIfAbsent(
+                    groupId, id -> new RaftLog(new Membership(knownMembers, List.of())));
         SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
         Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
         Replica replica =
@@ -92,7 +96,9 @@ public final class SimulatedConsensus {
 
   public Members getCommittedMembers(int groupId) {
     Group group = getGroup(groupId);
-    return group.committed.isEmpty() ? group.initialMembers : group.committed.getLast().members();
+    return group.committed.isEmpty()
+        ? group.initialMembers
+        : group.committed.getLast().membership().getEffectiveMembers();
   }
 
   public boolean hasCaughtUpInAllGroups(int nodeId) {
