@@ -67,7 +67,7 @@ public final class Operator {
     if (isAdding ? scheduler.drawBoolean(0.5) : hasSurplus) {
       Integer removedId = scheduler.drawElement(memberIds);
       builder.setRemove(removedId);
-      memberIds.remove(removedId);
+      memberIds.remove(/* element */ removedId);
     }
     if (isAdding) {
       String zone = scheduler.drawElement(List.of("", "a", "a", "b"));
