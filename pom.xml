@@ -20,6 +20,7 @@
     <module>checker</module>
     <module>launcher</module>
     <module>bench</module>
+    <module>bench/postgres</module>
     <module>cli</module>
     <module>system-tests</module>
   </modules>
