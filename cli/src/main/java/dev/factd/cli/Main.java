@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.factd.bench.BenchCommand;
 import dev.factd.bench.verify.VerifyCommand;
+import dev.factd.cli.backup.BackupCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.cluster.NodeCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.Command;
       HoldCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      BackupCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
       CommandLine.HelpCommand.class,

@@ -6,6 +6,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
 import dev.factd.server.config.ServerOptions;
+import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.http.HttpConfig;
 import dev.factd.server.http.HttpGateway;
@@ -69,7 +70,7 @@ final class Server {
               createRaftSettings(directory.getPath(), transport),
               FatalErrors::haltProcess);
       Node node = startNode(directory, loops, transport, consensus);
-      startClientInterfaces(node, directory.getPath());
+      startClientInterfaces(node, directory);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
           "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",
@@ -105,13 +106,14 @@ final class Server {
     return node;
   }
 
-  private void startClientInterfaces(Node node, Path dataDirectory)
+  private void startClientInterfaces(Node node, DataDirectory directory)
       throws IOException, GeneralSecurityException {
     new GrpcServer(
             getBindAddress(ownNode.getClientAddress()),
             node,
             credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
-            credentials == null ? null : credentials.createGrpcContext())
+            credentials == null ? null : credentials.createGrpcContext(),
+            new BackupService(node, directory.getScratchDirectory()))
         .start();
     if (options.httpPort != null) {
       HttpConfig config =
@@ -119,7 +121,7 @@ final class Server {
               new InetSocketAddress(bindAddress, options.httpPort),
               options.getHttpHosts(),
               ownNode.getClientAddress(),
-              dataDirectory,
+              directory.getPath(),
               credentials);
       new HttpGateway(config, node).start();
     }

@@ -54,7 +54,7 @@ public final class ConnectionOptions {
     }
   }
 
-  private ClientOptions toClientOptions() throws IOException {
+  public ClientOptions toClientOptions() throws IOException {
     ClientOptions options = ClientOptions.of(endpoints);
     if (timeout != null) {
       options = options.withTimeout(timeout);

@@ -73,7 +73,8 @@ public final class ErrorReporter
     return switch (exception.getCode()) {
       case ERROR_CODE_INVALID_ARGUMENT -> CommandException.invalidInput(message);
       case ERROR_CODE_NOT_FOUND -> new CommandException(ExitStatus.NOT_FOUND, message);
-      case ERROR_CODE_FAILED_PRECONDITION -> new CommandException(ExitStatus.CONFLICT, message);
+      case ERROR_CODE_FAILED_PRECONDITION, ERROR_CODE_RESYNCHRONIZATION_REQUIRED ->
+          new CommandException(ExitStatus.CONFLICT, message);
       case ERROR_CODE_UNAVAILABLE ->
           new CommandException(
               ExitStatus.UNAVAILABLE,

@@ -66,7 +66,9 @@ public final class StatusTables {
               subscription.getName(),
               subscription.getPrefix(),
               formatCount(subscription.getConsumerCount()),
-              formatCount(subscription.getLagCount())));
+              subscription.getNeedsResynchronization()
+                  ? "must resynchronize"
+                  : formatCount(subscription.getLagCount())));
     }
     return Text.formatTable(rows);
   }

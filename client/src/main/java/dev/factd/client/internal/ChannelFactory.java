@@ -17,7 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
-final class ChannelFactory {
+public final class ChannelFactory {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -25,7 +25,7 @@ final class ChannelFactory {
   private final ChannelCredentials credentials;
   private final Metadata headers = new Metadata();
 
-  ChannelFactory(ClientOptions options, EventLoop loop) {
+  public ChannelFactory(ClientOptions options, EventLoop loop) {
     this.loop = loop;
     Path caFile = options.caFile();
     try {
@@ -41,7 +41,7 @@ final class ChannelFactory {
     }
   }
 
-  ManagedChannel createChannel(String address) {
+  public ManagedChannel createChannel(String address) {
     HostAndPort hostAndPort = HostAndPort.fromString(address);
     return NettyChannelBuilder.forAddress(hostAndPort.getHost(), hostAndPort.getPort(), credentials)
         .eventLoopGroup(loop)

@@ -19,6 +19,7 @@ public final class Failures {
       case INVALID_ARGUMENT,
           NOT_FOUND,
           FAILED_PRECONDITION,
+          OUT_OF_RANGE,
           UNAUTHENTICATED,
           PERMISSION_DENIED,
           UNIMPLEMENTED ->
@@ -30,7 +31,8 @@ public final class Failures {
   public static boolean isPermanent(ErrorCode code) {
     return code == ErrorCode.ERROR_CODE_INVALID_ARGUMENT
         || code == ErrorCode.ERROR_CODE_NOT_FOUND
-        || code == ErrorCode.ERROR_CODE_FAILED_PRECONDITION;
+        || code == ErrorCode.ERROR_CODE_FAILED_PRECONDITION
+        || code == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED;
   }
 
   /** Returns the exception for a call that changed nothing. */
@@ -46,6 +48,7 @@ public final class Failures {
         switch (status.getCode()) {
           case INVALID_ARGUMENT -> ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
           case NOT_FOUND -> ErrorCode.ERROR_CODE_NOT_FOUND;
+          case OUT_OF_RANGE -> ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED;
           case RESOURCE_EXHAUSTED -> ErrorCode.ERROR_CODE_OVERLOADED;
           default ->
               isPermanent(status)

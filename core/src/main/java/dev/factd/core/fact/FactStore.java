@@ -128,10 +128,18 @@ public final class FactStore {
   }
 
   public StateMachine.Snapshot captureSnapshot() {
+    return captureSnapshot(outbox.copyForSnapshot());
+  }
+
+  /** Captures a snapshot without notices, for {@link ShardBackup}. */
+  public StateMachine.Snapshot captureBackup() {
+    return captureSnapshot(outbox.copyWithLog(new DiscardingNoticeLog()));
+  }
+
+  private StateMachine.Snapshot captureSnapshot(Outbox outboxSnapshot) {
     long[] positions = {sweptRevision, entryTerm, entryOrdinal};
     RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
     RecordTable.Snapshot segmentSnapshot = segments.table.captureSnapshot();
-    Outbox outboxSnapshot = outbox.copyForSnapshot();
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream stream) throws IOException {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ public final class Outbox {
 
   private final NoticeLog log;
   private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
+  // The subscriptions that a restore has interrupted. They get no notices until they are deleted.
+  private final SortedSet<String> unsynchronizedNames = new TreeSet<>();
+  private boolean isRestored;
   private long lastVersion;
 
   Outbox(NoticeLog log) {
@@ -40,6 +46,15 @@ public final class Outbox {
 
   public Map<String, Subscription> getSubscriptions() {
     return Collections.unmodifiableMap(subscriptions);
+  }
+
+  public Set<String> getUnsynchronizedNames() {
+    return Collections.unmodifiableSet(unsynchronizedNames);
+  }
+
+  /** Whether the cluster was restored from a backup, which lacks later subscriptions. */
+  public boolean isRestored() {
+    return isRestored;
   }
 
   public @Nullable Subscription findSlowestSubscription() {
@@ -66,11 +81,14 @@ public final class Outbox {
   }
 
   void subscribe(String name, String prefix) {
-    subscriptions.putIfAbsent(name, new Subscription(name, prefix, lastVersion));
+    if (!unsynchronizedNames.contains(name)) {
+      subscriptions.putIfAbsent(name, new Subscription(name, prefix, lastVersion));
+    }
   }
 
   void unsubscribe(String name) {
     subscriptions.remove(name);
+    unsynchronizedNames.remove(name);
     trimLog();
   }
 
@@ -85,13 +103,27 @@ public final class Outbox {
     log.trimThrough(slowest == null ? lastVersion : slowest.cursor());
   }
 
+  /** Continues after {@code baseVersion}, with {@code names} unsynchronized and no cursors. */
+  void resetForRestore(long baseVersion, Set<String> names) {
+    subscriptions.clear();
+    unsynchronizedNames.addAll(names);
+    isRestored = true;
+    lastVersion = baseVersion;
+  }
+
   void destroy() {
     log.destroy();
   }
 
   /** Returns a copy that shares the log, and supports only {@link #writeTo}. */
   Outbox copyForSnapshot() {
-    Outbox copy = new Outbox(log);
+    return copyWithLog(log);
+  }
+
+  Outbox copyWithLog(NoticeLog otherLog) {
+    Outbox copy = new Outbox(otherLog);
+    copy.unsynchronizedNames.addAll(unsynchronizedNames);
+    copy.isRestored = isRestored;
     copy.subscriptions.putAll(subscriptions);
     copy.lastVersion = lastVersion;
     return copy;
@@ -105,6 +137,11 @@ public final class Outbox {
       output.writeUTF(subscription.name());
       output.writeUTF(subscription.prefix());
       output.writeLong(subscription.cursor());
+    }
+    output.writeBoolean(isRestored);
+    output.writeInt(unsynchronizedNames.size());
+    for (String name : unsynchronizedNames) {
+      output.writeUTF(name);
     }
     NoticeBatch batch = readBatchAfter(0);
     while (batch != null && batch.getLastVersion() <= lastVersion) {
@@ -121,6 +158,10 @@ public final class Outbox {
     for (int count = input.readInt(); count > 0; count--) {
       String name = input.readUTF();
       subscriptions.put(name, new Subscription(name, input.readUTF(), input.readLong()));
+    }
+    isRestored = input.readBoolean();
+    for (int count = input.readInt(); count > 0; count--) {
+      unsynchronizedNames.add(input.readUTF());
     }
     for (long version = input.readLong(); version != 0; version = input.readLong()) {
       log.appendChunk(version, input.readNBytes(input.readInt()));

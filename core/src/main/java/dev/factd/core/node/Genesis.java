@@ -9,23 +9,28 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Computes the first layout, identically on every founding node. */
-final class Genesis {
+public final class Genesis {
   private Genesis() {}
 
   static ClusterLayout createLayout(NodeConfig config) {
     if (config.initialNodes().isEmpty()) {
       return ClusterLayout.getDefaultInstance();
     }
+    return createLayout(config.initialNodes(), config.shardCount(), config.replicaCount());
+  }
+
+  public static ClusterLayout createLayout(
+      List<NodeInfo> initialNodes, int shardCount, int maxReplicaCount) {
     List<NodeInfo> nodes =
-        config.initialNodes().stream().sorted(Comparator.comparingInt(NodeInfo::getId)).toList();
-    int replicaCount = Math.min(config.replicaCount(), nodes.size());
+        initialNodes.stream().sorted(Comparator.comparingInt(NodeInfo::getId)).toList();
+    int replicaCount = Math.min(maxReplicaCount, nodes.size());
     ClusterLayout.Builder layout =
         ClusterLayout.newBuilder()
             .setGeneration(1)
             .addAllNodes(nodes)
             .setReplicaCount(replicaCount);
     nodes.subList(0, replicaCount).forEach(node -> layout.addVoters(node.getId()));
-    for (int shard = 0; shard < config.shardCount(); shard++) {
+    for (int shard = 0; shard < shardCount; shard++) {
       Placement.Builder placement = layout.addShardsBuilder();
       for (int replica = 0; replica < replicaCount; replica++) {
         placement.addReplicas(nodes.get((shard + replica) % nodes.size()).getId());

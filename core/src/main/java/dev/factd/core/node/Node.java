@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import com.google.protobuf.Message;
+import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
@@ -86,6 +87,23 @@ public final class Node implements NodeApi {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     member.loop.execute(() -> member.prepareToStop(completion));
     return completion;
+  }
+
+  /** Captures the evidence after a barrier. The caller must close the result. */
+  public CompletableFuture<StateMachine.Snapshot> captureRootBackup() {
+    return readAfterBarrier(member.root::captureBackup);
+  }
+
+  /** Captures a shard if this node leads it. The caller must close the result. */
+  public CompletableFuture<StateMachine.Snapshot> captureShardBackup(int shard) {
+    ShardReplica replica = member.shards.getReplica(shard);
+    if (replica == null) {
+      return CompletableFuture.failedFuture(ShardReplica.createNotLeaderError(shard));
+    }
+    CompletableFuture<StateMachine.Snapshot> future = new CompletableFuture<>();
+    replica.runAsConfirmedLeader(
+        leader -> future.complete(leader.captureBackup()), future::completeExceptionally);
+    return future;
   }
 
   /** Runs {@code handler}, which may throw a {@link RequestException}, within the memory bound. */

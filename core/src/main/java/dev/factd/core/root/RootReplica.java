@@ -383,6 +383,11 @@ public final class RootReplica implements StateMachine {
     return new RootSnapshot(state, feed.copyUnstableEntries());
   }
 
+  /** Captures the stable state for {@link RootBackup}. */
+  public Snapshot captureBackup() {
+    return RootBackup.captureState(state.table, state.layout, state.holdPolicies);
+  }
+
   @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
     RootSnapshot.Contents contents = RootSnapshot.read(input);

@@ -30,6 +30,13 @@ final class WriteHistory {
     offsets.defaultReturnValue(-1);
   }
 
+  /** Returns an empty history, for which every write from before {@code revision} has expired. */
+  static WriteHistory createStartingAt(long revision) {
+    WriteHistory history = new WriteHistory();
+    history.evictedThrough = revision;
+    return history;
+  }
+
   /** Identifies a write in this history and in the queues before it. */
   static long identify(WriteId id) {
     return combine(id.getClientId(), id.getSequence());

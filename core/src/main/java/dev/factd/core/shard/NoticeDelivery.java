@@ -99,10 +99,23 @@ final class NoticeDelivery {
       String name = session.hello.getSubscription();
       if (!outbox.getSubscriptions().containsKey(name)) {
         session.sink.fail(
-            new RequestException(
-                ErrorCode.ERROR_CODE_NOT_FOUND, "subscription " + name + " does not exist"));
+            outbox.isRestored()
+                ? createResynchronizationError(name)
+                : new RequestException(
+                    ErrorCode.ERROR_CODE_NOT_FOUND, "subscription " + name + " does not exist"));
       }
     }
+  }
+
+  RequestException createResynchronizationError(String name) {
+    String problem =
+        outbox.getUnsynchronizedNames().contains(name)
+            ? "is older than a restore from a backup. Delete it, create it again"
+            : "does not exist, and a restore from a backup may have lost it. Create it";
+    return new RequestException(
+        ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED,
+        "resynchronization required: subscription %s %s and scan the facts"
+            .formatted(name, problem));
   }
 
   void acknowledge(ConsumerSession session, long version) {
@@ -199,6 +212,9 @@ final class NoticeDelivery {
 
   void fillStatus(LeaderStatus.Builder status) {
     status.setBlockingSubscription(getBlockingSubscription());
+    for (String name : outbox.getUnsynchronizedNames()) {
+      status.addSubscriptionsBuilder().setName(name).setNeedsResynchronization(true);
+    }
     for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
       Feed feed = feeds.get(subscription.name());
       status.addSubscriptions(

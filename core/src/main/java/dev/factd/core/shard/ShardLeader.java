@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactStore;
@@ -24,6 +25,7 @@ import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.WorkResponse;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ import java.util.function.Consumer;
  */
 public final class ShardLeader {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
   private static final int MAX_STATUS_TASK_COUNT = 256;
 
@@ -231,10 +234,21 @@ public final class ShardLeader {
 
   public void onConsumersChange() {
     delivery.assignConsumers();
-    List<ConsumerSession> sessions = List.copyOf(replica.host.getConsumerSessions());
-    if (!sessions.isEmpty()) {
-      replica.runAsConfirmedLeader(_ -> delivery.rejectUnknownConsumers(sessions), _ -> {});
+    checkConsumers(List.copyOf(replica.host.getConsumerSessions()));
+  }
+
+  /** Repeats until a leadership check succeeds: a consumer must not wait for ever in silence. */
+  private void checkConsumers(List<ConsumerSession> sessions) {
+    if (!isStopped && !Collections.disjoint(sessions, replica.host.getConsumerSessions())) {
+      replica.runAsConfirmedLeader(
+          _ -> delivery.rejectUnknownConsumers(sessions),
+          _ -> loop.schedule(CONSUMER_CHECK_RETRY_NANOS, () -> checkConsumers(sessions)));
     }
+  }
+
+  /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
+  public StateMachine.Snapshot captureBackup() {
+    return store.captureBackup();
   }
 
   public void acknowledge(ConsumerSession session, long version) {
@@ -293,6 +307,9 @@ public final class ShardLeader {
     delivery.assignConsumers();
     Outbox.Subscription stored = store.getOutbox().getSubscriptions().get(request.getName());
     ShardReply.Builder reply = ShardReply.newBuilder();
+    if (store.getOutbox().getUnsynchronizedNames().contains(request.getName())) {
+      return reply.setError(delivery.createResynchronizationError(request.getName()).getDetail());
+    }
     return stored == null || stored.prefix().equals(request.getPrefix())
         ? reply
         : reply.setError(

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,7 @@ public final class RecordTable {
   // handle.
   private final StampedLock freeLock = new StampedLock();
 
-  // While a snapshot is open: the original record of each hash that has changed since.
-  private volatile @Nullable Map<Long, byte[]> originals;
+  private final List<Snapshot> openSnapshots = new CopyOnWriteArrayList<>();
 
   /** Receives the records of a snapshot. A record may repeat. */
   public interface RecordConsumer {
@@ -114,18 +115,22 @@ public final class RecordTable {
   }
 
   private void preserveOriginal(long hash) {
-    Map<Long, byte[]> preserved = originals;
-    if (preserved != null && !preserved.containsKey(hash)) {
-      byte[] record = load(hash);
-      preserved.put(hash, record == null ? ABSENT : record);
+    if (openSnapshots.isEmpty()) {
+      return;
+    }
+    for (Snapshot snapshot : openSnapshots) {
+      if (!snapshot.preserved.containsKey(hash)) {
+        byte[] record = load(hash);
+        snapshot.preserved.put(hash, record == null ? ABSENT : record);
+      }
     }
   }
 
   /** Captures the current records in constant time. Call it on the writer thread. */
   public Snapshot captureSnapshot() {
-    Map<Long, byte[]> preserved = new ConcurrentHashMap<>();
-    originals = preserved;
-    return new Snapshot(preserved);
+    Snapshot snapshot = new Snapshot();
+    openSnapshots.add(snapshot);
+    return snapshot;
   }
 
   /** Reads the records that {@link Snapshot#writeTo} wrote. */
@@ -138,12 +143,11 @@ public final class RecordTable {
 
   /** The records at one moment. Another thread may write them while the table changes. */
   public final class Snapshot {
-    private final Map<Long, byte[]> preserved;
+    // The original record of each hash that has changed since the capture.
+    private final Map<Long, byte[]> preserved = new ConcurrentHashMap<>();
     private final int size = getSize();
 
-    private Snapshot(Map<Long, byte[]> preserved) {
-      this.preserved = preserved;
-    }
+    private Snapshot() {}
 
     /** Records come in table order, so a reader must create its table with this size. */
     public int getRecordCount() {
@@ -173,7 +177,7 @@ public final class RecordTable {
     }
 
     public void close() {
-      originals = null;
+      openSnapshots.remove(this);
     }
 
     private static void writeRecord(DataOutputStream output, long hash, byte[] record)

@@ -1,8 +1,14 @@
 package dev.factd.raft.storage;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.raft.rpc.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
@@ -40,6 +46,40 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
       Path target = moveGroup(dataDirectory, "damaged", groupId);
       LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId);
       return openVerified(disk, directory, segmentBytes);
+    }
+  }
+
+  /**
+   * Creates the files of a replica whose log ends at {@code position}, with {@code state} as its
+   * snapshot. Every member must get the same arguments.
+   */
+  public static void createFromSnapshot(
+      Path dataDirectory,
+      int groupId,
+      Members members,
+      LogPosition position,
+      SnapshotFile.StateWriter state)
+      throws IOException {
+    SnapshotMeta.Builder meta =
+        SnapshotMeta.newBuilder()
+            .setLastIncludedIndex(position.index())
+            .setLastIncludedTerm(position.term());
+    members.voters().forEach(id -> meta.addPeers(Peers.toPeerId(id).toString()));
+    members.learners().forEach(id -> meta.addLearners(Peers.toPeerId(id).toString()));
+    List<Throwable> errors = new ArrayList<>();
+    GroupStorage storage =
+        open(new Disk(() -> false, errors::add), dataDirectory, groupId, Long.MAX_VALUE, false);
+    try {
+      storage.terms.setTerm(position.term());
+      storage.snapshots.saveSnapshot(meta.build(), state);
+      storage.log.reset(position.index() + 1);
+    } finally {
+      storage.log.shutdown();
+    }
+    if (!errors.isEmpty()) {
+      throw new IOException(
+          "cannot write group %d in %s: %s".formatted(groupId, dataDirectory, errors.getFirst()),
+          errors.getFirst());
     }
   }
 

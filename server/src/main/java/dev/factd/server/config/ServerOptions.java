@@ -186,16 +186,29 @@ public final class ServerOptions {
     checkArgument(
         !isInsecure || securityDirectory == null,
         "--insecure and --security-directory exclude each other");
-    Set<Object> seenValues = new HashSet<>();
-    for (NodeInfo node : foundingNodes) {
-      for (Object value : List.of(node.getId(), node.getClientAddress(), node.getPeerAddress())) {
-        checkArgument(seenValues.add(value), "--nodes has the id or address %s twice", value);
-      }
-    }
+    checkDistinctNodes(foundingNodes);
     getOwnNode();
     createNodeConfig();
     createRaftSettings();
     resolveBindAddress();
+  }
+
+  public static void checkDistinctNodes(List<NodeInfo> nodes) {
+    Set<Object> seenValues = new HashSet<>();
+    for (NodeInfo node : nodes) {
+      for (Object value : List.of(node.getId(), node.getClientAddress(), node.getPeerAddress())) {
+        checkArgument(seenValues.add(value), "--nodes has the id or address %s twice", value);
+      }
+    }
+  }
+
+  /** {@code nodeCount} is 0 if it is unknown. */
+  public static void checkReplicaCount(int replicaCount, int nodeCount) {
+    checkArgument(
+        List.of(1, 3, 5).contains(replicaCount) && (replicaCount <= nodeCount || nodeCount == 0),
+        "--replicas must be 1, 3 or 5, and at most the node count %s, but is %s",
+        Math.max(1, nodeCount),
+        replicaCount);
   }
 
   public NodeInfo getOwnNode() {
@@ -219,11 +232,7 @@ public final class ServerOptions {
     int replicas =
         Objects.requireNonNullElse(
             replicaCount, nodeCount < DEFAULT_REPLICA_COUNT ? 1 : DEFAULT_REPLICA_COUNT);
-    checkArgument(
-        List.of(1, 3, 5).contains(replicas) && (replicas <= nodeCount || foundingNodes.isEmpty()),
-        "--replicas must be 1, 3 or 5, and at most the node count %s, but is %s",
-        nodeCount,
-        replicas);
+    checkReplicaCount(replicas, foundingNodes.size());
     // Every node also replicates the root group.
     int shardsPerNode = Math.min(DEFAULT_SHARDS_PER_NODE, (MAX_GROUPS_PER_NODE - 1) / replicas);
     int shards = Objects.requireNonNullElse(shardCount, nodeCount * shardsPerNode);

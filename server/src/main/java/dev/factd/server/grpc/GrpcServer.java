@@ -5,6 +5,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Limits;
 import dev.factd.server.metrics.HealthProbe;
 import dev.factd.server.security.Authorizer;
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
@@ -18,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The client port. Handlers never block, so they run on its I/O threads. */
@@ -44,7 +46,8 @@ public final class GrpcServer implements Closeable {
       InetSocketAddress address,
       NodeApi node,
       Authorizer authorizer,
-      @Nullable SslContext sslContext) {
+      @Nullable SslContext sslContext,
+      BindableService... otherServices) {
     this.address = address;
     server =
         NettyServerBuilder.forAddress(address)
@@ -62,6 +65,8 @@ public final class GrpcServer implements Closeable {
             .addService(MalformedRequestInterceptor.wrapService(new FactdService(node, ioLoops)))
             .addService(
                 MalformedRequestInterceptor.wrapService(new HealthService(new HealthProbe(node))))
+            .addServices(
+                Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();

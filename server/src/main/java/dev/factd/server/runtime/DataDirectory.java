@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
   /** Covers every file in the directory, including log entries and snapshots. */
-  static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 1;
 
   private static final String IDENTITY_FILE = "node.properties";
   private static final String TEMPORARY_IDENTITY_FILE = IDENTITY_FILE + ".tmp";
@@ -39,10 +39,7 @@ public final class DataDirectory implements Closeable {
   public static DataDirectory open(Path directory, int nodeId, String clusterId)
       throws IOException {
     Path path = directory.toAbsolutePath().normalize();
-    if (!Files.isDirectory(path)) {
-      Files.createDirectories(path);
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-    }
+    createPrivateDirectory(path);
     checkHasNoForeignFiles(path);
     DataDirectory result =
         new DataDirectory(path, FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE));
@@ -53,6 +50,25 @@ public final class DataDirectory implements Closeable {
       throw e;
     }
     return result;
+  }
+
+  /** Creates {@code path}, with access for its owner only, unless it exists. */
+  public static void createPrivateDirectory(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Files.createDirectories(path);
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  /** Throws unless {@code path} is missing or an empty directory. */
+  public static void checkIsEmpty(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      return;
+    }
+    if (!Files.isDirectory(path)
+        || !listFiles(path).stream().allMatch(file -> file.endsWith("lost+found"))) {
+      throw new IOException(path + " exists and is not an empty directory");
+    }
   }
 
   public Path getPath() {
@@ -69,7 +85,7 @@ public final class DataDirectory implements Closeable {
       throw new IOException("data directory " + path + " is locked by another process");
     }
     if (!Files.exists(path.resolve(IDENTITY_FILE))) {
-      writeIdentity(nodeId, clusterId);
+      writeIdentity(path, nodeId, clusterId);
     }
     Properties identity = new Properties();
     try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
@@ -96,7 +112,8 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private void writeIdentity(int nodeId, String clusterId) throws IOException {
+  /** No node starts on a directory that has other files but no identity. */
+  public static void writeIdentity(Path path, int nodeId, String clusterId) throws IOException {
     Path temporaryFile = path.resolve(TEMPORARY_IDENTITY_FILE);
     Files.write(
         temporaryFile,
@@ -123,7 +140,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  static void syncFile(Path file) throws IOException {
+  public static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
     }

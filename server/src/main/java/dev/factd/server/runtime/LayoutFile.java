@@ -49,20 +49,24 @@ public final class LayoutFile {
   /** Does not block. The founding layout is not saved: it follows from the options. */
   void saveLayout(ClusterLayout layout) {
     if (layout.getGeneration() > 1) {
-      writer.execute(() -> writeLayout(layout));
+      writer.execute(
+          () -> {
+            try {
+              writeLayout(layout);
+            } catch (IOException e) {
+              FatalErrors.haltProcess(e);
+            }
+          });
     }
   }
 
-  private void writeLayout(ClusterLayout layout) {
+  /** Blocks until the layout is durable. */
+  public void writeLayout(ClusterLayout layout) throws IOException {
     Path temporaryFile = file.resolveSibling("layout.tmp");
-    try {
-      Files.write(temporaryFile, appendChecksum(layout.toByteArray()));
-      DataDirectory.syncFile(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      DataDirectory.syncFile(file.resolveSibling("."));
-    } catch (IOException e) {
-      FatalErrors.haltProcess(e);
-    }
+    Files.write(temporaryFile, appendChecksum(layout.toByteArray()));
+    DataDirectory.syncFile(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DataDirectory.syncFile(file.resolveSibling("."));
   }
 
   private static ClusterLayout readLayout(Path file) throws IOException {

@@ -10,22 +10,22 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 
 /** The exit status, standard output and standard error of a command. */
-record CommandResult(int exitStatus, String output, String error) {
+public record CommandResult(int exitStatus, String output, String error) {
   /** Runs a factd command in this JVM. */
-  static CommandResult runFactd(String... arguments) {
+  public static CommandResult runFactd(String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter error = new StringWriter();
     int exitStatus = Main.runCommand(new PrintWriter(output), new PrintWriter(error), arguments);
     return new CommandResult(exitStatus, output.toString(), error.toString());
   }
 
-  CommandResult assertStatus(int expectedStatus) {
+  public CommandResult assertStatus(int expectedStatus) {
     assertThat(exitStatus).as("output:%n%s%nerror:%n%s", output, error).isEqualTo(expectedStatus);
     return this;
   }
 
   /** Parses the first line of the output. */
-  JsonNode parseJson() throws IOException {
+  public JsonNode parseJson() throws IOException {
     return new JsonMapper().readTree(output);
   }
 }

@@ -1,0 +1,190 @@
+package dev.factd.cli.backup;
+
+import dev.factd.cli.common.ConnectionOptions;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.OutputCommand;
+import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
+import dev.factd.client.RetryableException;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.Topology;
+import dev.factd.server.backup.BackupDirectory;
+import dev.factd.server.backup.BackupSummary;
+import dev.factd.server.backup.Restorer;
+import dev.factd.server.config.NodeInfoConverter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = "Create, verify and restore backups of a whole cluster.",
+    subcommands = {
+      BackupCommand.CreateCommand.class,
+      BackupCommand.VerifyCommand.class,
+      BackupCommand.RestoreCommand.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class BackupCommand {
+  @Command(name = "create", description = "Back up a running cluster. Requires the admin token.")
+  static final class CreateCommand extends OutputCommand {
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "BACKUP", description = "A new or empty directory.")
+    private Path directory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      BackupDirectory backup = new BackupDirectory(directory);
+      try (FactdClient client = connection.connect()) {
+        backup.createEmpty();
+        BackupSummary summary;
+        try {
+          summary = createBackup(client, backup);
+        } catch (IOException | RuntimeException e) {
+          backup.deleteCaptures();
+          throw e;
+        }
+        printResult(
+            "Created " + directory + ": " + formatSummary(summary), () -> toObject(summary));
+      }
+      return ExitStatus.OK;
+    }
+
+    /** Retries until the pauses between attempts add up to the timeout. */
+    private BackupSummary createBackup(FactdClient client, BackupDirectory backup)
+        throws IOException, InterruptedException {
+      ClientOptions options = connection.toClientOptions();
+      for (long retryCount = options.timeout().dividedBy(RETRY_INTERVAL); ; retryCount--) {
+        Instant creationTime = Instant.now();
+        Topology topology = client.getTopology();
+        try (CaptureDownload download = new CaptureDownload(options, topology)) {
+          download.downloadAll(backup);
+          return backup.completeBackup(topology.getShardsCount(), creationTime);
+        } catch (RetryableException | BackupDirectory.CaptureConflictException e) {
+          if (retryCount == 0) {
+            throw e;
+          }
+          printDiagnostic("Retrying: " + e.getMessage());
+          Thread.sleep(RETRY_INTERVAL);
+        }
+      }
+    }
+  }
+
+  @Command(name = "verify", description = "Check that a backup can be restored. Needs no cluster.")
+  static final class VerifyCommand extends OutputCommand {
+    @Parameters(paramLabel = "BACKUP", description = "The directory of the backup.")
+    private Path directory;
+
+    @Override
+    public Integer call() throws IOException {
+      BackupSummary summary = new BackupDirectory(directory).verifyBackup();
+      printResult("Verified " + directory + ": " + formatSummary(summary), () -> toObject(summary));
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(name = "restore", description = "Write the data directories of a new cluster.")
+  static final class RestoreCommand extends OutputCommand {
+    @Parameters(paramLabel = "BACKUP", description = "The directory of the backup.")
+    private Path directory;
+
+    @Option(
+        names = "--output-directory",
+        required = true,
+        paramLabel = "DIR",
+        description = "Gets the data directory node-ID of each node.")
+    private Path outputDirectory;
+
+    @Option(
+        names = "--nodes",
+        required = true,
+        split = ",",
+        paramLabel = "NODE",
+        converter = NodeInfoConverter.class,
+        description = "All nodes of the new cluster, each as " + NodeInfoConverter.SYNTAX + ".")
+    private List<NodeInfo> nodes;
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "The replica count: 1, 3 or 5. Default: that of the backup.")
+    private @Nullable Integer replicaCount;
+
+    @Option(
+        names = "--subscription",
+        paramLabel = "NAME",
+        description = "A subscription that was created after the backup. Repeatable.")
+    private Set<String> laterSubscriptions = new HashSet<>();
+
+    @Override
+    public Integer call() throws IOException {
+      Restorer restorer = new Restorer(outputDirectory, nodes, replicaCount);
+      Restorer.Result result =
+          restorer.restoreBackup(new BackupDirectory(directory), laterSubscriptions, Instant.now());
+      StringBuilder text =
+          new StringBuilder("Restored " + directory + ": " + formatSummary(result.backup()))
+              .append(
+                  "\nStop the old nodes, move each directory to its host, and start all nodes:");
+      for (NodeInfo node : nodes) {
+        String peerAddress = node.getPeerAddress();
+        text.append(
+            "\n  factd server --cluster-id %s --node-id %d --data-directory %s --address %s%s"
+                .formatted(
+                    result.clusterId(),
+                    node.getId(),
+                    restorer.resolveDataDirectory(node.getId()),
+                    node.getClientAddress(),
+                    peerAddress.substring(peerAddress.lastIndexOf(':'))));
+      }
+      Map<String, Object> object = toObject(result.backup());
+      object.put("cluster_id", result.clusterId());
+      object.put("base_version", Long.toString(result.baseVersion()));
+      printResult(text.toString(), () -> object);
+      return ExitStatus.OK;
+    }
+  }
+
+  private static String formatSummary(BackupSummary summary) {
+    return String.format(
+        Locale.ROOT,
+        "revision %d of %s, %,d bytes\n"
+            + "%,d evidence records, %,d facts in %d shards (%,d dangling), subscriptions: %s",
+        summary.revision(),
+        summary.creationTime(),
+        summary.byteCount(),
+        summary.evidenceCount(),
+        summary.factCount(),
+        summary.shardCount(),
+        summary.danglingCount(),
+        summary.subscriptionNames());
+  }
+
+  private static Map<String, Object> toObject(BackupSummary summary) {
+    Map<String, Object> object = new LinkedHashMap<>();
+    object.put("creation_time", summary.creationTime().toString());
+    object.put("revision", Long.toString(summary.revision()));
+    object.put("byte_count", summary.byteCount());
+    object.put("shard_count", summary.shardCount());
+    object.put("evidence_count", summary.evidenceCount());
+    object.put("fact_count", summary.factCount());
+    object.put("dangling_count", summary.danglingCount());
+    object.put("subscriptions", summary.subscriptionNames());
+    return object;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.factd.core.backup;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.ShardBackup;
+import dev.factd.core.wire.RootSnapshotHeader;
+import dev.factd.protocol.Slots;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks the shards of a backup against its root capture, one at a time. One thread uses it. */
+public final class BackupAnalyzer {
+  private final RootSnapshotHeader root;
+  private final InputGraph inputs = new InputGraph();
+  private final Set<String> subscriptionNames = new TreeSet<>();
+  private long factCount;
+  private long highestVersion;
+
+  public BackupAnalyzer(RootSnapshotHeader root) {
+    this.root = root;
+    this.highestVersion = root.getRevision();
+  }
+
+  public void addShard(int shard, ShardBackup backup) throws InconsistentBackupException {
+    if (backup.getSweptRevision() < root.getDroppedThrough()) {
+      throw new InconsistentBackupException(
+          shard,
+          "is swept through revision %d, but the evidence lacks the tombstones through %d"
+              .formatted(backup.getSweptRevision(), root.getDroppedThrough()));
+    }
+    long newestRevision = backup.getSweptRevision();
+    LongList hashes = backup.collectHashes();
+    for (int index = 0; index < hashes.size(); index++) {
+      FactRecord record = backup.getFact(hashes.getLong(index));
+      checkFact(shard, backup, record);
+      newestRevision = Math.max(newestRevision, record.getDefinitionRevision());
+      newestRevision = Math.max(newestRevision, record.getValidatedRevision());
+      highestVersion = Math.max(highestVersion, record.getTokenTerm());
+      inputs.addFact(hashes.getLong(index), record);
+    }
+    if (newestRevision > root.getRevision()) {
+      throw new InconsistentBackupException(
+          shard,
+          "reflects revision %d, but the evidence ends at revision %d"
+              .formatted(newestRevision, root.getRevision()));
+    }
+    factCount += hashes.size();
+    highestVersion = Math.max(highestVersion, backup.getLastVersion());
+    subscriptionNames.addAll(backup.getSubscriptionNames());
+  }
+
+  private void checkFact(int shard, ShardBackup backup, FactRecord record)
+      throws InconsistentBackupException {
+    int expectedShard =
+        Slots.getShard(record.getKey().toByteArray(), root.getLayout().getShardsCount());
+    if (expectedShard != shard) {
+      throw new InconsistentBackupException(
+          shard, "has fact '%s' of shard %d".formatted(record.getKeyText(), expectedShard));
+    }
+    if (backup.hasMissingSegment(record.getClosure())) {
+      throw new InconsistentBackupException(
+          shard, "lacks a closure segment of fact '%s'".formatted(record.getKeyText()));
+    }
+  }
+
+  public long getFactCount() {
+    return factCount;
+  }
+
+  /** Returns the highest revision, fact version or token term. */
+  public long getHighestVersion() {
+    return highestVersion;
+  }
+
+  public Set<String> getSubscriptionNames() {
+    return subscriptionNames;
+  }
+
+  /** Call after the last shard. See {@link InputGraph}. */
+  public LongSet findDanglingFacts() {
+    return inputs.findDanglingFacts();
+  }
+}

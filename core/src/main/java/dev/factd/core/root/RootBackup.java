@@ -1,0 +1,51 @@
+package dev.factd.core.root;
+
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.RootSnapshotHeader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+
+/** What {@link RootReplica#captureBackup} wrote, loaded outside a node. One thread uses it. */
+public final class RootBackup {
+  private final RootSnapshotHeader header;
+  private final EvidenceTable table = new EvidenceTable();
+
+  public RootBackup(InputStream input) throws IOException {
+    RootSnapshot.Contents contents = RootSnapshot.read(input);
+    header = contents.header();
+    table.replaceRows(contents.rows());
+    table.dropTombstones(header.getDroppedThrough());
+  }
+
+  /**
+   * Captures a root snapshot whose retry history is empty. After a restore, no retried write can
+   * then be judged: an earlier attempt may have been applied after the backup.
+   */
+  static StateMachine.Snapshot captureState(
+      EvidenceTable table, ClusterLayout layout, Map<String, Integer> holdPolicies) {
+    RootState state = new RootState(table);
+    state.layout = layout;
+    state.holdPolicies.putAll(holdPolicies);
+    state.history = WriteHistory.createStartingAt(table.getRevision());
+    return new RootSnapshot(state, List.of());
+  }
+
+  public RootSnapshotHeader getHeader() {
+    return header;
+  }
+
+  /** Includes tombstones. */
+  public int getEvidenceCount() {
+    return table.getRowCount(KeyHash.EVIDENCE);
+  }
+
+  /** Captures the first state of a restored root group, whose log ends at {@code baseRevision}. */
+  public StateMachine.Snapshot captureRestoredState(long baseRevision, ClusterLayout layout) {
+    table.setRevision(baseRevision);
+    return captureState(table, layout, header.getHoldPoliciesMap());
+  }
+}

@@ -1,0 +1,139 @@
+package dev.factd.server.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Sets;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.core.fact.ShardBackup;
+import dev.factd.core.node.Genesis;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.raft.storage.GroupStorage;
+import dev.factd.server.config.ServerOptions;
+import dev.factd.server.runtime.DataDirectory;
+import dev.factd.server.runtime.LayoutFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the data directories of a new cluster from a backup. One thread uses an instance. */
+public final class Restorer {
+  /** Above that of a founding layout, which a node derives from its options. */
+  private static final long LAYOUT_GENERATION = 2;
+
+  /**
+   * Describes the restored cluster.
+   *
+   * @param baseVersion every new revision, fact version and term is higher
+   */
+  public record Result(String clusterId, long baseVersion, BackupSummary backup) {}
+
+  private final Path outputDirectory;
+  private final List<NodeInfo> nodes;
+  private final @Nullable Integer requestedReplicaCount;
+
+  /** {@code replicaCount} is null to keep that of the backup. */
+  public Restorer(Path outputDirectory, List<NodeInfo> nodes, @Nullable Integer replicaCount) {
+    checkArgument(!nodes.isEmpty(), "--nodes must name at least one node");
+    ServerOptions.checkDistinctNodes(nodes);
+    this.outputDirectory = outputDirectory;
+    this.nodes = nodes;
+    this.requestedReplicaCount = replicaCount;
+  }
+
+  public Path resolveDataDirectory(int nodeId) {
+    return outputDirectory.resolve("node-" + nodeId);
+  }
+
+  /**
+   * Verifies {@code backup}, then writes every node's directory.
+   *
+   * @param laterSubscriptions names that must resynchronize, besides those in the backup
+   * @param now determines the base version
+   */
+  public Result restoreBackup(BackupDirectory backup, Set<String> laterSubscriptions, Instant now)
+      throws IOException {
+    for (NodeInfo node : nodes) {
+      DataDirectory.checkIsEmpty(resolveDataDirectory(node.getId()));
+    }
+    BackupDirectory.Contents contents = backup.readContents();
+    long base = chooseBaseVersion(contents, now);
+    ClusterLayout layout = createLayout(contents.root().getHeader().getLayout());
+    for (NodeInfo node : nodes) {
+      DataDirectory.createPrivateDirectory(resolveDataDirectory(node.getId()));
+      new LayoutFile(resolveDataDirectory(node.getId())).writeLayout(layout);
+    }
+    writeGroup(
+        LeaderDirectory.ROOT_GROUP,
+        Layouts.getRootMembers(layout),
+        base,
+        () -> contents.root().captureRestoredState(base, layout));
+    Set<String> names = Sets.union(contents.summary().subscriptionNames(), laterSubscriptions);
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      ShardBackup state = backup.readShard(contents.manifest(), shard);
+      state.prepareRestore(base, contents.danglingHashes(), names);
+      Members members = new Members(layout.getShards(shard).getReplicasList(), List.of());
+      writeGroup(LeaderDirectory.getGroupId(shard), members, base, state::captureSnapshot);
+    }
+    // The identities come last, so that no node starts on the files of an interrupted restore.
+    String clusterId = "restored-" + base;
+    for (NodeInfo node : nodes) {
+      DataDirectory.writeIdentity(resolveDataDirectory(node.getId()), node.getId(), clusterId);
+    }
+    return new Result(clusterId, base, contents.summary());
+  }
+
+  /**
+   * Returns the microseconds since 1970. Only a clock can exceed the versions that were issued
+   * after the backup, also by the clusters of earlier restores: no counter is that fast.
+   */
+  private static long chooseBaseVersion(BackupDirectory.Contents contents, Instant now)
+      throws IOException {
+    Instant newestTime = Instant.EPOCH.plus(contents.highestVersion(), ChronoUnit.MICROS);
+    if (contents.summary().creationTime().isAfter(newestTime)) {
+      newestTime = contents.summary().creationTime();
+    }
+    if (!now.isAfter(newestTime)) {
+      throw new IOException(
+          "this host's clock (%s) is behind the backup (%s), so versions could repeat; set the clock"
+              .formatted(now, newestTime));
+    }
+    return ChronoUnit.MICROS.between(Instant.EPOCH, now);
+  }
+
+  private ClusterLayout createLayout(ClusterLayout original) {
+    int replicaCount =
+        Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
+    ServerOptions.checkReplicaCount(replicaCount, nodes.size());
+    return Genesis.createLayout(nodes, original.getShardsCount(), replicaCount).toBuilder()
+        .setGeneration(LAYOUT_GENERATION)
+        .build();
+  }
+
+  private void writeGroup(
+      int groupId, Members members, long base, Supplier<StateMachine.Snapshot> capturer)
+      throws IOException {
+    for (NodeInfo node : nodes) {
+      if (members.voters().contains(node.getId()) || members.learners().contains(node.getId())) {
+        try (StateMachine.Snapshot state = capturer.get()) {
+          GroupStorage.createFromSnapshot(
+              resolveDataDirectory(node.getId()),
+              groupId,
+              members,
+              new LogPosition(base, base),
+              state::writeTo);
+        }
+      }
+    }
+  }
+}
