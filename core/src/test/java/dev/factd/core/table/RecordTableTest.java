@@ -66,15 +66,24 @@ class RecordTableTest {
     Map<Long, byte[]> expected = new HashMap<>();
     mutate(table, expected, random, 500);
     RecordTable.Snapshot snapshot = table.captureSnapshot();
+    Map<Long, byte[]> laterExpected = new HashMap<>(expected);
+    mutate(table, laterExpected, random, 500);
+    RecordTable.Snapshot laterSnapshot = table.captureSnapshot();
     mutate(table, new HashMap<>(), random, 500);
 
+    assertThat(readSnapshot(snapshot)).containsExactlyInAnyOrderEntriesOf(expected);
+    snapshot.close();
+    mutate(table, new HashMap<>(), random, 500);
+    assertThat(readSnapshot(laterSnapshot)).containsExactlyInAnyOrderEntriesOf(laterExpected);
+  }
+
+  private static Map<Long, byte[]> readSnapshot(RecordTable.Snapshot snapshot) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     snapshot.writeTo(new DataOutputStream(bytes));
     Map<Long, byte[]> restored = new HashMap<>();
     RecordTable.readRecords(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), restored::put);
-
-    assertThat(restored).containsExactlyInAnyOrderEntriesOf(expected);
+    return restored;
   }
 
   @Test
