@@ -51,6 +51,19 @@ Both appear only when all nodes restart after the founders have gone. `Membershi
   log now does the same, and `Rejoin` states the requirement.
 - **The simulation hung at 10 nodes**, in its own partition fault: a loop continued with probability 0.1 for each node.
 
+## Results
+
+The graph of `fulwood-small.json` (2.5 million facts) at 6,000 lookups a second, with a storm during each change. Other jobs
+shared the 32 cores, so the times are upper bounds; the cost of a move on a quiet machine has not been measured.
+
+| Load average | Add a fourth node | Remove the root leader's node | Refused lookups | Violations |
+| --- | --- | --- | --- | --- |
+| 23 to 99 | 16.4 s | 8.7 s | 0 | 0 |
+| About 150 | 33.4 s, overlapping the removal | 11.2 s | 0 | 0 |
+
+Seeds 1 to 24,000 of the simulation pass, 8,000 of them with membership changes. Three runs of `factd verify` with
+`add_node`, `remove_node` and overlapping node faults checked 2.2 million operations with no violation.
+
 ## Known gaps
 
 - If every founding voter starts with `--nodes` and an empty disk, and hears from no current member first, they found a second
