@@ -77,21 +77,26 @@ final class ClaimScheduler {
   }
 
   private List<Repair> claimRepairs(int backlogCount) throws SQLException {
+    List<Repair> repairs = new ArrayList<>();
     int endId = 0;
-    // Families before a blocked one stay claimable, so the inputs of its repairs make progress.
     for (FamilyState state : families) {
+      // Families before a blocked one stay claimable, so the inputs of its repairs make progress.
       if (state.blockedRepairs.size() >= 2 * batchSize) {
         break;
       }
       endId = state.family.getEndId();
-      List<Repair> repairs = isQueueLong ? claimFromPartition(state) : List.of();
-      if (!repairs.isEmpty()) {
-        return repairs;
+      // A partial batch continues with the next family, so background writes cannot starve it.
+      if (isQueueLong && repairs.size() < batchSize) {
+        repairs.addAll(claimFromPartition(state));
       }
     }
-    if (backlogCount >= workers.computeSlotsPerProcess() || System.nanoTime() < nextPollNanos) {
-      return List.of();
-    }
+    boolean hasIdleSlots = repairs.isEmpty() && backlogCount < workers.computeSlotsPerProcess();
+    return hasIdleSlots && System.nanoTime() >= nextPollNanos
+        ? claimFromAllPartitions(endId)
+        : repairs;
+  }
+
+  private List<Repair> claimFromAllPartitions(int endId) throws SQLException {
     int maxCount = 2 * workers.computeSlotsPerProcess();
     List<Repair> repairs =
         client.claimRepairs(
