@@ -14,11 +14,17 @@ final class HotKey {
   // Shard leaders report running repairs on every tick, so this much silence means they are done.
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  // Between two steps of a chain no repair runs, while the commit is logged and sent on.
+  private static final long CHAIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private long publishedNanos;
   private long lastRunningNanos;
   private long requiredNanos;
   private int staleDepth;
   private int committedDepth;
+
+  /** A shard that did not finish the previous repairs has dependents that wait. */
+  private boolean hasWaitingRepairs;
 
   /** The publication time that shard leaders were last told. */
   long announcedNanos;
@@ -33,6 +39,7 @@ final class HotKey {
     requiredNanos = 0;
     staleDepth = 0;
     committedDepth = 0;
+    hasWaitingRepairs = false;
   }
 
   void recordProgress(CauseProgress progress, long now) {
@@ -44,11 +51,12 @@ final class HotKey {
     if (now - publishedNanos > SILENCE_NANOS) {
       staleDepth = Math.max(staleDepth, progress.getStaleDepth());
       committedDepth = Math.max(committedDepth, progress.getCommittedDepth());
+      hasWaitingRepairs |= !progress.getIsRunning();
     }
   }
 
   boolean isRepairRunning(long now) {
-    return now - lastRunningNanos < SILENCE_NANOS;
+    return now - lastRunningNanos < (hasWaitingRepairs ? CHAIN_SILENCE_NANOS : SILENCE_NANOS);
   }
 
   /** Whether dependents have been VALID for as long as their repair took, or for the limit. */

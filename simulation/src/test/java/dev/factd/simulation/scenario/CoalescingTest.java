@@ -1,5 +1,6 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Values;
+import dev.factd.simulation.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +25,30 @@ class CoalescingTest {
   @SeededTest
   void factWithSeveralHotInputsKeepsCommitting(long seed) {
     assertCommitsDuringChurn(seed, List.of("rate", "spread", "fee", "discount"));
+  }
+
+  /** Between two steps of the chain no repair runs, for longer than the reports are apart. */
+  @SeededTest
+  void chainOfTwoSecondsKeepsCommittingOnSlowNetwork(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      Key input = Key.ofEvidence("rate");
+      for (int depth = 1; depth <= 10; depth++) {
+        context.defineFact("chain/" + depth, createProgram(Integer.MAX_VALUE, 200, input));
+        input = Key.ofFact("chain/" + depth);
+      }
+      context.startWorker();
+      context.waitUntilValid("chain/10");
+      context.network.setQuality(new Network.Quality(10 * MILLISECOND, 0, 0, 0));
+
+      for (int value = 1; value <= 50 * CHURN_SECONDS; value++) {
+        context.writer.sendWrite(
+            WriteRequest.newBuilder().addChanges(Writer.createPut("rate", value)), _ -> {});
+        context.runFor(20);
+      }
+
+      assertThat(context.cluster.getHistory().getNotices("chain/10")).hasSizeGreaterThan(3);
+      context.waitUntil(context.transport::isIdle);
+    }
   }
 
   @SeededTest

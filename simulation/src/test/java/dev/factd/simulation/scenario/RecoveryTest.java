@@ -3,6 +3,7 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_REFUSED;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
@@ -116,8 +117,12 @@ class RecoveryTest {
           assertThat(context.waitForStatus(key, FACT_STATUS_FAILED).getMessage()).contains(keys);
         }
         context.putEvidence("mode", 0);
+        // The facts must not wait for each other as hints, which takes 1 s.
+        context.runFor(500);
+        for (String key : keys) {
+          assertThat(context.lookupFact(0, key).getStatus()).isEqualTo(FACT_STATUS_VALID);
+        }
       }
-      keys.forEach(context::waitUntilValid);
     }
   }
 }
