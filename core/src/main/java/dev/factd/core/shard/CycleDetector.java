@@ -53,6 +53,11 @@ final class CycleDetector {
         task,
         delayNanos,
         () -> {
+          if (findRequiredWatch(task) == null) {
+            // Only hints remain, and the wait for those must time out.
+            leader.tasks.wake(task);
+            return;
+          }
           FactRecord record = leader.store.get(task.hash);
           if (record != null) {
             forwardProbe(task, CycleProbe.newBuilder().addPath(record.getKeyText()));

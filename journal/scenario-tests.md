@@ -1,0 +1,58 @@
+# Scenario tests
+
+Twelve kinds of fault that users of similar systems have met, the stated size limits and the main features each have a
+test on real processes, written by someone other than the server's author. All passed their first run, with no wrong
+answer. The bugs below showed in the tests' timings. Real-process times are from a shared 32-core machine at a load
+average of 50 to 170, so they are only rough.
+
+## A long chain starved under churn
+
+A chain of ten 200 ms functions needed 50 to 55 s to become VALID four times while its rate changed every 20 ms. A log of
+`held_ms` showed 26 s without one VALID answer, and holds that ended after 0 to 1.7 s, although they may grow to 16 s for
+such a chain.
+
+The root leader took 30 ms without a running repair to mean that the repairs were done. Between two steps of a chain
+nothing runs: the commit is logged, and the next shard is told. On a busy machine or a slow network that takes more than
+30 ms, and one such gap in nine ends the window.
+
+| Option | Result |
+| --- | --- |
+| A longer silence for every key | Not built: it lengthens every hold. |
+| A longer silence while the committed depth is below the stale depth | Not built: a shard drops a finished lane without reporting its last depth, so this is true after most windows. |
+| 250 ms of silence once a shard reports dependents that wait, which it does only after an unfinished window | Chosen. |
+
+In the simulation, with a mean message delay of 10 ms, the last fact's commits in 20 s of churn rose from 4, 0 and 1 to
+6, 5 and 6 for three seeds (`CoalescingTest`). The cost: a hot key with a dependent that never finishes, such as a FAILED
+one, may be held about 250 ms longer.
+
+## Recovery from a cycle took 1 s
+
+100 rounds of making and reverting a cycle took 88 s. After the revert, each fact still had the other as a hint, and both
+waited for the 1 s hint timeout. A fact that failed through an input now ignores its hints when its own inputs change.
+The rounds then took 43 s, and `RecoveryTest` in the simulation requires recovery within 500 simulated ms.
+
+## A cycle stayed STALE for ever
+
+Checking those two changes with more simulation seeds gave a cycle of three facts that was never reported. One fact was
+parked on a required input and also waited for a hint. Its only timer was the cycle probe, so when the required input
+arrived, the wait for the hint had no timeout. The hinted fact depended on it, and probes follow only required inputs. The
+probe timer now wakes a fact that has no required input left to wait for. Only the random simulation covers this: it
+appeared once in about 570 seeds, and not in 1,500 after the fix.
+
+## Slow, and left alone
+
+| Case | Time |
+| --- | --- |
+| A chain of 2,000 without hints: first load | 15 s, and 51 s at the highest load |
+| The same chain: repair | 6.9 s, and 12.7 s. That is 3.4 ms a step at best, since each step waits for its log entry. |
+| 20,000 facts on one fact with 10,000 inputs: load and repair | 4.7 s |
+| 10,000 direct inputs: load and two repairs | 0.3 to 1.6 s |
+
+The first load of the chain was not profiled. A guess is the cycle probes, which carry their whole path of keys.
+
+## Test design
+
+- A gRPC proxy rewrites the addresses in the topology, so the unmodified SDK does the retries under test.
+- A lease test starts only after leaders are balanced, since a leadership transfer voids its lease.
+- The compaction test commits until every node has deleted its first log segment, instead of guessing a count. It checks
+  the shard's reported memory against the backlog, not the size of the process.
