@@ -13,7 +13,9 @@ import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
 import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class InputResolver {
 
   // Watches that have not delivered a record. A task keeps those that have.
   private final Long2ObjectLinkedOpenHashMap<Watch> watches = new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<Watch> undefinedWatches = new LinkedHashSet<>();
   private long checkedNanos;
 
   InputResolver(ShardLeader leader) {
@@ -129,6 +132,11 @@ final class InputResolver {
       boolean wasStuck = watch.isStuck();
       watch.status = update.getStatus();
       watch.failure = update.getFailureMessage();
+      if (watch.status == InputStatus.INPUT_STATUS_UNDEFINED) {
+        undefinedWatches.add(watch);
+      } else if (wasStuck) {
+        undefinedWatches.remove(watch);
+      }
       if (watch.status == InputStatus.INPUT_STATUS_VALID) {
         watches.remove(update.getHash());
         watch.record = new FactRecord(update.getRecord().toByteArray());
@@ -181,7 +189,9 @@ final class InputResolver {
                 return false;
               }
               watch.tasks.removeIf(task -> !watch.isUsedBy(task));
-              if (!watch.tasks.isEmpty()) {
+              if (watch.tasks.isEmpty()) {
+                undefinedWatches.remove(watch);
+              } else {
                 sendWatch(watch);
               }
               return watch.tasks.isEmpty();
@@ -189,8 +199,7 @@ final class InputResolver {
   }
 
   long countTasksWithUndefinedInput() {
-    return watches.values().stream()
-        .filter(watch -> watch.status == InputStatus.INPUT_STATUS_UNDEFINED)
+    return undefinedWatches.stream()
         .flatMap(watch -> watch.tasks.stream().filter(t -> t.requires(watch.input.getHash())))
         .distinct()
         .count();

@@ -25,6 +25,7 @@ final class Lane {
   private final TreeMap<Long, Level> levels = new TreeMap<>();
 
   int taskCount;
+  int lowestDepth = Integer.MAX_VALUE;
 
   /** Tasks that are QUEUED or LEASED. */
   int runningCount;
@@ -50,6 +51,10 @@ final class Lane {
 
   boolean isEmpty() {
     return levels.isEmpty();
+  }
+
+  boolean hasTaskAtLowestDepth() {
+    return !levels.isEmpty() && levels.firstKey() >>> 32 <= lowestDepth;
   }
 
   void addTask(Task task, boolean isFirst) {

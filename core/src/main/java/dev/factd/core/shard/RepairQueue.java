@@ -5,6 +5,7 @@ import dev.factd.core.wire.CauseProgress;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,12 @@ final class RepairQueue {
   private final ArrayDeque<Lane> rotation = new ArrayDeque<>();
   private final Lane awaited = new Lane(Lane.UNKNOWN_CAUSE);
   private final Lane recentlyRead = new Lane(Lane.UNKNOWN_CAUSE);
+
+  // Tasks that other tasks wait for, or that have already had their turn.
+  private final Lane demanded = new Lane(Lane.UNKNOWN_CAUSE);
+
+  // Causes whose dependents are still being found, in no order.
+  private final LongOpenHashSet fillingCauses = new LongOpenHashSet();
   private long pollCount;
   private long reportCount;
 
@@ -36,7 +43,7 @@ final class RepairQueue {
   }
 
   boolean isEmpty() {
-    return rotation.isEmpty() && awaited.isEmpty() && recentlyRead.isEmpty();
+    return rotation.isEmpty() && awaited.isEmpty() && recentlyRead.isEmpty() && demanded.isEmpty();
   }
 
   /** A task may be added again while it is queued. It is returned once. */
@@ -45,8 +52,11 @@ final class RepairQueue {
       awaited.addTask(task, false);
     } else if (task.priority == Task.RECENTLY_READ) {
       recentlyRead.addTask(task, isFirst);
+    } else if (isFirst) {
+      task.isDemanded = true;
+      demanded.addTask(task, false);
     } else {
-      task.lane.addTask(task, isFirst);
+      task.lane.addTask(task, false);
       if (!task.lane.isInRotation) {
         task.lane.isInRotation = true;
         rotation.add(task.lane);
@@ -64,6 +74,9 @@ final class RepairQueue {
     if (task == null && !recentlyRead.isEmpty()) {
       task = recentlyRead.pollTask(false, Task.RECENTLY_READ, now);
     }
+    if (task == null && !demanded.isEmpty()) {
+      task = demanded.pollTask(false, Task.NORMAL, now);
+    }
     return task == null && mayUseLanes ? pollLanes(false, now) : task;
   }
 
@@ -71,7 +84,9 @@ final class RepairQueue {
   private @Nullable Task pollLanes(boolean isReserved, long now) {
     for (int remaining = rotation.size(); remaining > 0; remaining--) {
       Lane lane = rotation.remove();
-      Task task = lane.pollTask(isReserved && lane.isChurning, Task.NORMAL, now);
+      // A deeper task would only wait for inputs that are not yet queued.
+      boolean mustWait = fillingCauses.contains(lane.cause) && !lane.hasTaskAtLowestDepth();
+      Task task = mustWait ? null : lane.pollTask(isReserved && lane.isChurning, Task.NORMAL, now);
       lane.isInRotation = !lane.isEmpty();
       if (lane.isInRotation) {
         rotation.add(lane);
@@ -81,6 +96,14 @@ final class RepairQueue {
       }
     }
     return null;
+  }
+
+  void setFilling(long cause, boolean isFilling) {
+    if (isFilling) {
+      fillingCauses.add(cause);
+    } else {
+      fillingCauses.remove(cause);
+    }
   }
 
   void recordChange(long keyHash) {

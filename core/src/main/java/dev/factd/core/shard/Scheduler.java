@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   private static final int STEP_SIZE = 128;
-  private static final int MIN_WAITS_PER_TICK = 256;
+  private static final int MIN_WAITS_PER_TICK = 64;
+  private static final int MIN_WAITING_LIMIT = 2048;
 
   // The inputs of the last run are only a guess: the next run may not read the one that is stale.
   private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -31,7 +32,8 @@ final class Scheduler {
   }
 
   void tick() {
-    waitBudget = Math.max(MIN_WAITS_PER_TICK, 8 * leader.workers.getTotalCapacity());
+    long limit = Math.max(MIN_WAITING_LIMIT, 4 * leader.workers.getTotalCapacity());
+    waitBudget = Math.max(MIN_WAITS_PER_TICK, limit - leader.tasks.getHintWaitCount());
     requestGrants();
   }
 
@@ -157,6 +159,7 @@ final class Scheduler {
     } else if (required != null) {
       leader.cycles.scheduleProbe(task);
     } else {
+      leader.tasks.countHintWait(task);
       leader.tasks.setTimer(
           task,
           HINT_TIMEOUT_NANOS,

@@ -136,6 +136,7 @@ final class StaleFinder {
           }
         }
       }
+      leader.queue.setFilling(job.cause, !job.candidateTags.isEmpty());
       if (!isFinished(job)) {
         jobs.add(job);
       }
@@ -149,6 +150,7 @@ final class StaleFinder {
 
   private void beginChange(Job job, long keyHash) {
     boolean isSmall = job.changedHashes.length <= MAX_LANES_PER_REVISION;
+    leader.queue.setFilling(job.cause, false);
     job.cause = isSmall ? keyHash : Lane.BULK_CAUSE;
     leader.queue.recordChange(keyHash);
     if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {

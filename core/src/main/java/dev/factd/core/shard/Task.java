@@ -70,6 +70,12 @@ final class Task {
   /** Set while LEASED. */
   @Nullable ActiveLease lease;
 
+  /** WAITING only for inputs that it may not read. */
+  boolean isWaitingForHints;
+
+  /** QUEUED ahead of the lanes. */
+  boolean isDemanded;
+
   /** Identifies the one timer that still counts. */
   int timerGeneration;
 

@@ -23,6 +23,7 @@ final class TaskTable {
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
+  private int hintWaitCount;
 
   TaskTable(ShardLeader leader) {
     this.leader = leader;
@@ -78,6 +79,7 @@ final class TaskTable {
     tasks.put(hash, task);
     function.staleCount++;
     lane.taskCount++;
+    lane.lowestDepth = Math.min(lane.lowestDepth, task.depth);
     lane.staleDepth = Math.max(lane.staleDepth, task.depth);
     enqueue(task, false);
     return task;
@@ -98,8 +100,20 @@ final class TaskTable {
 
   void setState(Task task, Task.State state) {
     task.lane.runningCount += (isRunning(state) ? 1 : 0) - (isRunning(task.state) ? 1 : 0);
+    hintWaitCount -= task.isWaitingForHints ? 1 : 0;
+    task.isWaitingForHints = false;
+    task.isDemanded = false;
     task.state = state;
     task.timerGeneration++;
+  }
+
+  void countHintWait(Task task) {
+    task.isWaitingForHints = true;
+    hintWaitCount++;
+  }
+
+  int getHintWaitCount() {
+    return hintWaitCount;
   }
 
   private static boolean isRunning(Task.State state) {
@@ -119,13 +133,12 @@ final class TaskTable {
     }
   }
 
-  /**
-   * Raises the task's priority, and that of its inputs. NORMAL moves it to the head of its lane.
-   */
+  /** Raises the task's priority, and that of its inputs. NORMAL moves it ahead of the lanes. */
   void promote(Task task, int priority) {
     boolean isRaised = priority > task.priority;
     task.priority = Math.max(task.priority, priority);
-    if (task.state == Task.State.QUEUED && (isRaised || task.priority == Task.NORMAL)) {
+    if (task.state == Task.State.QUEUED
+        && (isRaised || (task.priority == Task.NORMAL && !task.isDemanded))) {
       enqueue(task, task.priority == Task.NORMAL);
     } else if (isRaised && task.watches != null) {
       task.watches.values().forEach(watch -> leader.inputs.raisePriority(watch, priority));
