@@ -80,6 +80,9 @@ public final class Closure {
 
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
   public long findChangedEntry(EvidenceTable evidence) {
+    for (int index = 0; index < Math.min(entryCount, 64); index++) {
+      evidence.prefetchVersion(getHash(index));
+    }
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);

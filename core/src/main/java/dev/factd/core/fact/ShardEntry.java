@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.NoticeBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Encodes and applies the entries of a shard's log: the leader's term and the entry's ordinal in
@@ -87,6 +88,7 @@ public final class ShardEntry {
     if (reader.readVarint() != logTerm || !store.advanceOrdinal(logTerm, reader.readVarint())) {
       return false;
     }
+    prefetchFacts(new ByteReader(payload, reader.getPosition()), store);
     Outbox outbox = store.getOutbox();
     while (reader.hasRemaining()) {
       int operation = reader.readInt();
@@ -108,6 +110,16 @@ public final class ShardEntry {
       }
     }
     return true;
+  }
+
+  /** Overlaps the cache misses of the leading run of puts, which is most of an entry. */
+  private static void prefetchFacts(ByteReader reader, FactStore store) {
+    LongArrayList hashes = new LongArrayList();
+    while (reader.hasRemaining() && reader.readInt() == PUT_FACT) {
+      hashes.add(reader.readLong());
+      reader.skip(reader.readInt());
+    }
+    store.getTable().prefetchAll(hashes);
   }
 
   private static String readText(ByteReader reader) {

@@ -4,6 +4,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ForwardedLookup;
@@ -79,14 +80,26 @@ final class LookupHandler {
     LookupResponse.Builder response = LookupResponse.newBuilder();
     Int2ObjectMap<Forward> forwards = new Int2ObjectArrayMap<>(0);
     int shardCount = host.getShardCount();
+    int count = request.getKeysCount();
+    byte[][] keys = new byte[count][];
+    long[] hashes = new long[count];
+    int[] shards = new int[count];
+    ReadBatch batch = new ReadBatch(count);
     int byteCount = 0;
-    for (int index = 0; index < request.getKeysCount(); index++) {
+    for (int index = 0, prepared = 0; index < count; index++) {
+      if (index == prepared) {
+        for (; prepared < count && !batch.isFull(); prepared++) {
+          keys[prepared] = request.getKeys(prepared).getBytes(StandardCharsets.UTF_8);
+          hashes[prepared] = KeyHash.of(KeyHash.FACT, keys[prepared]);
+          shards[prepared] = Slots.getShard(keys[prepared], shardCount);
+          batch.add(host.getLocalStore(shards[prepared]), hashes[prepared]);
+        }
+        batch.prefetch();
+      }
       long id = request.getFirstId() + index;
-      byte[] key = request.getKeys(index).getBytes(StandardCharsets.UTF_8);
-      int shard = Slots.getShard(key, shardCount);
+      int shard = shards[index];
       FactStore store = host.getLocalStore(shard);
-      FactRecord record =
-          store == null ? null : store.findCurrent(KeyHash.of(KeyHash.FACT, key), key);
+      FactRecord record = store == null ? null : store.findCurrent(hashes[index], keys[index]);
       if (record != null) {
         LookupResult result =
             LookupResult.newBuilder()

@@ -45,6 +45,11 @@ public final class EvidenceTable {
     return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
   }
 
+  /** See {@link dev.factd.core.table.LongTable#prefetch}. */
+  public void prefetchVersion(long hash) {
+    rows.versions[KeyHash.getKind(hash)].prefetch(hash);
+  }
+
   public boolean isTombstone(long hash) {
     return (rows.versions[KeyHash.getKind(hash)].get(hash) & 1) != 0;
   }

@@ -15,6 +15,7 @@ import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkResponse;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.EnumMap;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class Committer {
   void receiveResults(WorkerSession session, ResultBatch batch) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
+    LongArrayList factHashes = new LongArrayList(batch.getResultsCount());
+    batch.getResultsList().forEach(result -> factHashes.add(result.getFactId()));
+    leader.store.getTable().prefetchAll(factHashes);
     for (Result result : batch.getResultsList()) {
       long now = leader.loop.getNanoTime();
       ActiveLease lease = leader.leases.findLive(batch.getTerm(), result.getCounter(), now);

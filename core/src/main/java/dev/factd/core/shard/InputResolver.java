@@ -5,6 +5,7 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
@@ -32,11 +33,23 @@ final class InputResolver {
   // Watches that have not delivered a record. A task keeps those that have.
   private final Long2ObjectLinkedOpenHashMap<Watch> watches = new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Watch> undefinedWatches = new LinkedHashSet<>();
+  private final ReadBatch readBatch = new ReadBatch(ReadBatch.CAPACITY);
   private long checkedNanos;
 
   InputResolver(ShardLeader leader) {
     this.leader = leader;
     this.checkedNanos = leader.loop.getNanoTime();
+  }
+
+  /** Starts to load the local copies of the first input facts into the cache. */
+  void prefetch(List<InputRef> inputs) {
+    for (int index = 0; index < inputs.size() && !readBatch.isFull(); index++) {
+      InputRef input = inputs.get(index);
+      if (input.isFact()) {
+        readBatch.add(leader.replica.host.getLocalStore(getShard(input)), input.getHash());
+      }
+    }
+    readBatch.prefetch();
   }
 
   /** Returns null for a fact of which no current copy is at hand. */

@@ -101,6 +101,7 @@ final class Scheduler {
       leader.tasks.setAttempt(task, null);
     }
     List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
+    leader.inputs.prefetch(hints);
     List<ResolvedInput> inputs = resolveHints(task, hints, now);
     if (inputs == null) {
       return;

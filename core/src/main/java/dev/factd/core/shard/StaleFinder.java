@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -129,11 +130,7 @@ final class StaleFinder {
         if (job.candidateTags.isEmpty()) {
           beginChange(job, job.changedHashes[job.nextChange++]);
         } else {
-          hashes.clear();
-          leader.store.getTable().collectByTag(job.candidateTags.popInt(), hashes);
-          for (int index = 0; index < hashes.size(); index++) {
-            leader.tasks.checkFact(hashes.getLong(index), job.cause);
-          }
+          budget -= checkCandidates(job) - 1;
         }
       }
       leader.queue.setFilling(job.cause, !job.candidateTags.isEmpty());
@@ -142,6 +139,24 @@ final class StaleFinder {
       }
     }
     queueStep();
+  }
+
+  /** Checks a few candidates of the job's present change, and returns how many. */
+  private int checkCandidates(Job job) {
+    RecordTable facts = leader.store.getTable();
+    int count = Math.min(ReadBatch.CAPACITY, job.candidateTags.size());
+    for (int index = job.candidateTags.size() - count; index < job.candidateTags.size(); index++) {
+      facts.prefetchSlot((long) job.candidateTags.getInt(index) << 32);
+    }
+    hashes.clear();
+    for (int index = 0; index < count; index++) {
+      facts.collectByTag(job.candidateTags.popInt(), hashes);
+    }
+    facts.prefetchAll(hashes);
+    for (int index = 0; index < hashes.size(); index++) {
+      leader.tasks.checkFact(hashes.getLong(index), job.cause);
+    }
+    return count;
   }
 
   private static boolean isFinished(Job job) {
@@ -201,6 +216,7 @@ final class StaleFinder {
       }
       case FACTS -> {
         scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE, page);
+        leader.store.getTable().prefetchAll(page);
         page.forEach(this::scanFact);
       }
       case DONE -> throw new IllegalStateException("no scan is running");

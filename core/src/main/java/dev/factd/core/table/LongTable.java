@@ -1,7 +1,9 @@
 package dev.factd.core.table;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.lang.invoke.MethodHandles;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.locks.StampedLock;
 
@@ -14,17 +16,20 @@ public final class LongTable {
   /** One more than the highest unsigned tag. */
   public static final long TAG_LIMIT = 1L << 32;
 
-  private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle SLOTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
 
   // Only a removal moves entries within an array, so only a removal takes the write lock.
   private final StampedLock removalLock = new StampedLock();
 
   // Pairs of hash and value, with linear probing. Invariant: at least one slot is empty.
-  private volatile long[] slots;
+  private volatile MemorySegment slots;
   private int size;
 
+  // Until the first put. The tables of fact and function versions are often empty.
+  private volatile boolean isEmpty = true;
+
   public LongTable(int expectedSize) {
-    slots = new long[2 * (int) (expectedSize * 1.6 + 8)];
+    slots = allocateSlots((int) (expectedSize * 1.6 + 8));
   }
 
   /** Exact on the writer thread, otherwise recent. */
@@ -33,11 +38,14 @@ public final class LongTable {
   }
 
   public long getMemoryBytes() {
-    return (long) slots.length * Long.BYTES;
+    return slots.byteSize();
   }
 
   /** Returns 0 if {@code hash} is absent. */
   public long get(long hash) {
+    if (isEmpty) {
+      return 0;
+    }
     long stamp = removalLock.tryOptimisticRead();
     long value = find(hash);
     if (removalLock.validate(stamp)) {
@@ -51,28 +59,42 @@ public final class LongTable {
     }
   }
 
+  /**
+   * Starts to load the slot of {@code hash} into the cache. No branch depends on the load, so the
+   * misses of consecutive calls overlap.
+   */
+  public void prefetch(long hash) {
+    if (!isEmpty) {
+      MemorySegment array = slots;
+      long _ = read(array, getHome(array, hash >>> 32));
+    }
+  }
+
   private long find(long hash) {
-    long[] array = slots;
+    MemorySegment array = slots;
     for (int index = getHome(array, hash >>> 32); ; index = getNext(array, index)) {
-      long stored = (long) SLOTS.getAcquire(array, index);
+      long stored = read(array, index);
       // An empty slot may keep an old value, and a client may ask for hash 0.
       if (stored == 0) {
         return 0;
       } else if (stored == hash) {
-        return (long) SLOTS.getAcquire(array, index + 1);
+        return read(array, index + 1);
       }
     }
   }
 
   /** Returns the previous value, or 0. */
   public long put(long hash, long value) {
-    long[] array = slots;
+    MemorySegment array = slots;
     int index = findSlot(array, hash);
-    long previous = array[index] == 0 ? 0 : array[index + 1];
-    SLOTS.setRelease(array, index + 1, value);
+    long previous = read(array, index) == 0 ? 0 : read(array, index + 1);
+    write(array, index + 1, value);
     if (previous == 0) {
-      SLOTS.setRelease(array, index, hash);
-      if (++size > array.length / 8 * 3) {
+      if (isEmpty) {
+        isEmpty = false;
+      }
+      write(array, index, hash);
+      if (++size > getLength(array) / 8 * 3) {
         grow(array);
       }
     }
@@ -81,22 +103,23 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long remove(long hash) {
-    long[] array = slots;
+    MemorySegment array = slots;
     int gap = findSlot(array, hash);
-    if (array[gap] == 0) {
+    if (read(array, gap) == 0) {
       return 0;
     }
-    long previous = array[gap + 1];
+    long previous = read(array, gap + 1);
     long stamp = removalLock.writeLock();
-    for (int index = getNext(array, gap); array[index] != 0; index = getNext(array, index)) {
-      int home = getHome(array, array[index] >>> 32);
-      if (Math.floorMod(index - home, array.length) >= Math.floorMod(index - gap, array.length)) {
-        array[gap] = array[index];
-        array[gap + 1] = array[index + 1];
+    for (int index = getNext(array, gap); read(array, index) != 0; index = getNext(array, index)) {
+      int home = getHome(array, read(array, index) >>> 32);
+      if (Math.floorMod(index - home, getLength(array))
+          >= Math.floorMod(index - gap, getLength(array))) {
+        write(array, gap, read(array, index));
+        write(array, gap + 1, read(array, index + 1));
         gap = index;
       }
     }
-    array[gap] = 0;
+    write(array, gap, 0);
     removalLock.unlockWrite(stamp);
     size--;
     return previous;
@@ -106,11 +129,11 @@ public final class LongTable {
   public void collectRange(long firstTag, long endTag, LongList output) {
     long stamp = removalLock.readLock();
     try {
-      long[] array = slots;
+      MemorySegment array = slots;
       int index = getHome(array, firstTag);
       int homeCount = (getHome(array, endTag - 1) - index) / 2 + 1;
-      for (int visited = 1; visited <= array.length / 2; visited++) {
-        long hash = (long) SLOTS.getAcquire(array, index);
+      for (int visited = 1; visited <= getLength(array) / 2; visited++) {
+        long hash = read(array, index);
         if (hash == 0 && visited >= homeCount) {
           return;
         } else if (hash != 0 && hash >>> 32 >= firstTag && hash >>> 32 < endTag) {
@@ -133,31 +156,48 @@ public final class LongTable {
     return end % TAG_LIMIT;
   }
 
-  private void grow(long[] array) {
-    long[] larger = new long[array.length / 4 * 6];
-    for (int index = 0; index < array.length; index += 2) {
-      if (array[index] != 0) {
-        int target = findSlot(larger, array[index]);
-        larger[target] = array[index];
-        larger[target + 1] = array[index + 1];
+  private void grow(MemorySegment array) {
+    MemorySegment larger = allocateSlots(getLength(array) / 4 * 3);
+    for (int index = 0; index < getLength(array); index += 2) {
+      if (read(array, index) != 0) {
+        int target = findSlot(larger, read(array, index));
+        write(larger, target, read(array, index));
+        write(larger, target + 1, read(array, index + 1));
       }
     }
     slots = larger;
   }
 
-  private static int findSlot(long[] array, long hash) {
+  private static int findSlot(MemorySegment array, long hash) {
     int index = getHome(array, hash >>> 32);
-    while (array[index] != 0 && array[index] != hash) {
+    while (read(array, index) != 0 && read(array, index) != hash) {
       index = getNext(array, index);
     }
     return index;
   }
 
-  private static int getHome(long[] array, long unsignedTag) {
-    return (int) ((unsignedTag * (array.length >>> 1)) >>> 32) << 1;
+  private static int getHome(MemorySegment array, long unsignedTag) {
+    return (int) ((unsignedTag * (getLength(array) >>> 1)) >>> 32) << 1;
   }
 
-  private static int getNext(long[] array, int index) {
-    return index + 2 == array.length ? 0 : index + 2;
+  private static int getNext(MemorySegment array, int index) {
+    return index + 2 == getLength(array) ? 0 : index + 2;
+  }
+
+  // Off the heap, a table gets huge pages whatever the garbage collector.
+  private static MemorySegment allocateSlots(int count) {
+    return Arena.ofAuto().allocate(2L * Long.BYTES * count, 2 * Long.BYTES);
+  }
+
+  private static int getLength(MemorySegment array) {
+    return (int) (array.byteSize() >>> 3);
+  }
+
+  private static long read(MemorySegment array, int index) {
+    return (long) SLOTS.getAcquire(array, 0L, (long) index);
+  }
+
+  private static void write(MemorySegment array, int index, long value) {
+    SLOTS.setRelease(array, 0L, (long) index, value);
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * result is arbitrary.
  */
 final class RecordHeap {
+  private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
   private static final int PAGE_BITS = 16;
   private static final int PAGE_BYTES = 1 << PAGE_BITS;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
@@ -101,6 +103,18 @@ final class RecordHeap {
     MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
     MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, handle % PAGE_BYTES, bytes, 0, bytes.length);
     return bytes;
+  }
+
+  /** Starts to load the first cache lines of a record. */
+  void prefetch(long handle) {
+    if (handle > 0) {
+      MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
+      long start = handle % PAGE_BYTES;
+      long last = start + Math.min(handle >>> LENGTH_SHIFT, 512) - 1;
+      for (long offset = start; offset < last + 64; offset += 64) {
+        byte _ = (byte) BYTES.getOpaque(segment, Math.min(offset, last));
+      }
+    }
   }
 
   void free(long handle) {

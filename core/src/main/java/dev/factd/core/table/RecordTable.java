@@ -63,6 +63,26 @@ public final class RecordTable {
     }
   }
 
+  /** The first pass over a batch of reads; see {@link LongTable#prefetch}. */
+  public void prefetchSlot(long hash) {
+    handles.prefetch(hash);
+  }
+
+  /** The second pass over a batch of reads. */
+  public void prefetchRecord(long hash) {
+    heap.prefetch(handles.get(hash));
+  }
+
+  /** Both passes, for a batch that fits in the cache. */
+  public void prefetchAll(LongList hashes) {
+    for (int index = 0; index < hashes.size(); index++) {
+      prefetchSlot(hashes.getLong(index));
+    }
+    for (int index = 0; index < hashes.size(); index++) {
+      prefetchRecord(hashes.getLong(index));
+    }
+  }
+
   private byte @Nullable [] load(long hash) {
     long handle = handles.get(hash);
     return handle == 0 ? null : heap.load(handle);
@@ -159,7 +179,8 @@ public final class RecordTable {
       long cursor = 0;
       do {
         page.clear();
-        cursor = collectPage(cursor, 1024, page);
+        cursor = collectPage(cursor, 256, page);
+        prefetchAll(page);
         for (int index = 0; index < page.size(); index++) {
           long hash = page.getLong(index);
           byte[] record = get(hash);
