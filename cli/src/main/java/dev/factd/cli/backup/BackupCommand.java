@@ -1,11 +1,14 @@
 package dev.factd.cli.backup;
 
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ConnectionOptions;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.PermanentException;
 import dev.factd.client.RetryableException;
+import dev.factd.client.internal.Failures;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.server.backup.BackupDirectory;
@@ -134,6 +137,12 @@ public final class BackupCommand {
 
     @Override
     public Integer call() throws IOException {
+      for (String name : laterSubscriptions) {
+        PermanentException error = Failures.validateKey(name);
+        if (error != null) {
+          throw CommandException.invalidInput("invalid --subscription: " + error.getMessage());
+        }
+      }
       Restorer restorer = new Restorer(outputDirectory, nodes, replicaCount);
       Restorer.Result result =
           restorer.restoreBackup(new BackupDirectory(directory), laterSubscriptions, Instant.now());

@@ -150,6 +150,14 @@ class BackupFilesTest {
     assertThat(file).hasContent("existing");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--subscription=", "--replicas=3"})
+  void restoreWithAnInvalidOptionWritesNothing(String option) {
+    assertThat(runRestore(backup, directory.resolve("data"), NODES, option).assertStatus(2).error())
+        .contains(option.substring(0, option.indexOf('=')));
+    assertThat(directory.resolve("data")).doesNotExist();
+  }
+
   @Test
   void restoreRefusesAClockThatIsBehindTheBackup() throws IOException {
     new BackupDirectory(backup).completeBackup(2, Instant.now().plus(Duration.ofDays(1)));
