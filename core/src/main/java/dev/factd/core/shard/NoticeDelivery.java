@@ -73,7 +73,12 @@ final class NoticeDelivery {
   void assignConsumers() {
     feeds.keySet().retainAll(outbox.getSubscriptions().keySet());
     for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
-      Feed feed = feeds.computeIfAbsent(subscription.name(), _ -> new Feed(subscription.cursor()));
+      Feed feed = feeds.get(subscription.name());
+      // One entry may delete a subscription and create it again, with a later cursor.
+      if (feed == null || feed.loggedVersion < subscription.cursor()) {
+        feed = new Feed(subscription.cursor());
+        feeds.put(subscription.name(), feed);
+      }
       List<ConsumerSession> consumers =
           leader.replica.host.getConsumerSessions().stream()
               .filter(session -> session.hello.getSubscription().equals(subscription.name()))
