@@ -8,10 +8,13 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +25,17 @@ final class LeaderLookups {
 
   /** One forwarded request, and its results that are not yet sent. */
   private static final class Call {
+    final long id;
     final ForwardedLookup request;
     final Consumer<ShardReply.Builder> replier;
     final long deadlineNanos;
     final LookupResponse.Builder unsent = LookupResponse.newBuilder();
-    final List<Waiter> waiters = new ArrayList<>(1);
+    final Set<Waiter> waiters = new LinkedHashSet<>(0);
     int unsentBytes;
     boolean mayWait;
 
-    Call(ForwardedLookup request, Consumer<ShardReply.Builder> replier, long now) {
+    Call(long id, ForwardedLookup request, Consumer<ShardReply.Builder> replier, long now) {
+      this.id = id;
       this.request = request;
       this.replier = replier;
       this.deadlineNanos = now + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
@@ -53,10 +58,16 @@ final class LeaderLookups {
   }
 
   private final ShardLeader leader;
-  private final Long2ObjectLinkedOpenHashMap<List<Waiter>> waiters =
-      new Long2ObjectLinkedOpenHashMap<>();
-  private final PriorityQueue<Call> deadlines =
-      new PriorityQueue<>((a, b) -> Long.signum(a.deadlineNanos - b.deadlineNanos));
+
+  // These hold only what is unanswered, so the limits of the origins bound them.
+  private final Long2ObjectOpenHashMap<Set<Waiter>> waiters = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+  private final TreeSet<Call> deadlines =
+      new TreeSet<>(
+          (first, second) ->
+              first.deadlineNanos != second.deadlineNanos
+                  ? Long.signum(first.deadlineNanos - second.deadlineNanos)
+                  : Long.compare(first.id, second.id));
   private final List<Call> callsWithResults = new ArrayList<>();
 
   LeaderLookups(ShardLeader leader) {
@@ -64,20 +75,50 @@ final class LeaderLookups {
   }
 
   /** Call only after a barrier and a leadership check that started after the request arrived. */
-  void receiveLookup(ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
-    Call call = new Call(request, replier, leader.loop.getNanoTime());
+  void receiveLookup(long callId, ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
+    // The origin repeats an unanswered call every second. Each copy replaces the last.
+    Call earlierCopy = calls.get(callId);
+    if (earlierCopy != null) {
+      List.copyOf(earlierCopy.waiters).forEach(this::removeWaiter);
+    }
+    Call call = new Call(callId, request, replier, leader.loop.getNanoTime());
     for (int index = 0; index < request.getKeysCount(); index++) {
       Waiter waiter = new Waiter(call, index);
       leader.definitions.absorbRootRow(waiter.hash);
       if (!tryAnswer(waiter)) {
-        waiters.computeIfAbsent(waiter.hash, _ -> new ArrayList<>(1)).add(waiter);
+        waiters.computeIfAbsent(waiter.hash, _ -> new LinkedHashSet<>(2)).add(waiter);
         call.waiters.add(waiter);
       }
     }
-    if (call.mayWait && !call.waiters.isEmpty()) {
-      deadlines.add(call);
+    if (!call.waiters.isEmpty()) {
+      calls.put(callId, call);
+      if (call.mayWait) {
+        deadlines.add(call);
+      }
     }
     sendResults();
+  }
+
+  private void answerWaiters(Set<Waiter> candidates) {
+    for (Waiter waiter : List.copyOf(candidates)) {
+      if (tryAnswer(waiter)) {
+        removeWaiter(waiter);
+      }
+    }
+  }
+
+  private void removeWaiter(Waiter waiter) {
+    Set<Waiter> waiting = waiters.get(waiter.hash);
+    waiting.remove(waiter);
+    if (waiting.isEmpty()) {
+      waiters.remove(waiter.hash);
+    }
+    Call call = waiter.call;
+    call.waiters.remove(waiter);
+    if (call.waiters.isEmpty()) {
+      calls.remove(call.id);
+      deadlines.remove(call);
+    }
   }
 
   /** No answer is given while a write of the fact is pending: it may be visible elsewhere. */
@@ -103,8 +144,9 @@ final class LeaderLookups {
     if (call.unsent.getResultsCount() == 0) {
       callsWithResults.add(call);
     }
-    call.unsent.addResults(result);
-    call.unsentBytes += result.getValue().size() + result.getStaleValue().size();
+    LookupResult answer = result.build();
+    call.unsent.addResults(answer);
+    call.unsentBytes += answer.getSerializedSize();
     if (call.unsentBytes > MAX_REPLY_BYTES) {
       sendResults();
     }
@@ -135,17 +177,18 @@ final class LeaderLookups {
     return result.setStatus(FactStatus.FACT_STATUS_STALE);
   }
 
+  long countWaiters() {
+    return waiters.values().stream().mapToLong(Set::size).sum();
+  }
+
   boolean hasWaiters(long hash) {
     return waiters.containsKey(hash);
   }
 
   void onFactApplied(long hash) {
-    List<Waiter> waiting = waiters.get(hash);
+    Set<Waiter> waiting = waiters.get(hash);
     if (waiting != null) {
-      waiting.removeIf(this::tryAnswer);
-      if (waiting.isEmpty()) {
-        waiters.remove(hash);
-      }
+      answerWaiters(waiting);
     }
   }
 
@@ -160,28 +203,16 @@ final class LeaderLookups {
 
   void tick(long now) {
     while (!deadlines.isEmpty()
-        && (now - deadlines.element().deadlineNanos >= 0 || leader.delivery.isOutboxFull())) {
-      Call call = deadlines.remove();
+        && (now - deadlines.first().deadlineNanos >= 0 || leader.delivery.isOutboxFull())) {
+      Call call = deadlines.removeFirst();
       call.mayWait = false;
-      for (Waiter waiter : call.waiters) {
-        List<Waiter> waiting = waiters.get(waiter.hash);
-        if (waiting != null && waiting.contains(waiter) && tryAnswer(waiter)) {
-          waiting.remove(waiter);
-          if (waiting.isEmpty()) {
-            waiters.remove(waiter.hash);
-          }
-        }
-      }
+      answerWaiters(call.waiters);
     }
     sendResults();
   }
 
   /** The origins restart their requests at the next leader. */
   void stop() {
-    waiters.values().stream()
-        .flatMap(List::stream)
-        .map(waiter -> waiter.call)
-        .distinct()
-        .forEach(call -> leader.refuseRequest(call.replier));
+    calls.values().forEach(call -> leader.refuseRequest(call.replier));
   }
 }

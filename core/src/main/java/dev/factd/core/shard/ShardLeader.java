@@ -268,7 +268,7 @@ public final class ShardLeader {
     ShardReply.Builder reply = ShardReply.newBuilder();
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
-      case LOOKUP -> lookups.receiveLookup(request.getLookup(), replier);
+      case LOOKUP -> lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
       case DEFINE -> {
         if (log.isFull()) {
           replier.accept(reply.setError(createError(ErrorCode.ERROR_CODE_OVERLOADED, "is busy")));
@@ -344,6 +344,7 @@ public final class ShardLeader {
             .setIsScanning(finder.isScanning())
             .setScannedRevision(finder.getProcessedRevision())
             .setLeaseCount(leases.getCount())
+            .setWaitingLookupCount(lookups.countWaiters())
             .setUndefinedInputCount(inputs.countTasksWithUndefinedInput());
     commits.fillStatus(status);
     delivery.fillStatus(status);

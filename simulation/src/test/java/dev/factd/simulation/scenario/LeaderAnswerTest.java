@@ -22,6 +22,25 @@ import java.util.concurrent.CompletableFuture;
 /** Rule 5: every answer but VALID comes from a confirmed leader with no pending commit. */
 class LeaderAnswerTest {
   @SeededTest
+  void repeatedCopiesOfAWaitingLookupWaitOnce(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      CompletableFuture<LookupResult> result = context.startLookup(0, "quote", 30_000);
+      context.runFor(5_000);
+      assertThat(countWaitingLookups(context)).isEqualTo(1);
+
+      context.startWorker();
+
+      assertThat(context.waitFor(result).getStatus()).isEqualTo(FACT_STATUS_VALID);
+      assertThat(countWaitingLookups(context)).isZero();
+    }
+  }
+
+  private static long countWaitingLookups(TestCluster context) {
+    return context.getStatus(SHARD_LEADER).getShards(0).getLeader().getWaitingLookupCount();
+  }
+
+  @SeededTest
   void deposedLeaderDoesNotAnswerWithOlderVersion(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
