@@ -28,10 +28,11 @@ final class Definitions {
     DefineResponse.Builder response = DefineResponse.newBuilder();
     for (Definition definition : request.getDefinitionsList()) {
       long hash = KeyHash.of(KeyHash.FACT, definition.getKey());
-      absorbRootRow(hash);
+      // The node loop may have applied a delete since, which must not delete the new fact too.
+      long definitionRevision = Math.max(revision, absorbRootRow(hash));
       FactRecord existing = leader.log.getLatest(hash);
       if (existing == null) {
-        writeDefinition(hash, FactRecord.create(definition, revision, leader.writer));
+        writeDefinition(hash, FactRecord.create(definition, definitionRevision, leader.writer));
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
         response.addConflictingKeys(definition.getKey());
@@ -44,12 +45,20 @@ final class Definitions {
     return definition.toBuilder().clearInputHints().build();
   }
 
-  /** Logs the root log's last redefinition or delete of the fact, if this shard has not yet. */
-  void absorbRootRow(long hash) {
+  /**
+   * Logs the root log's last redefinition or delete of the fact, if this shard has not yet. Returns
+   * its revision, or 0.
+   */
+  long absorbRootRow(long hash) {
     RootRecord row = leader.evidence.getRecord(hash);
     if (row == null || row.valueVersion() == 0) {
-      return;
+      return 0;
     }
+    absorbRow(hash, row);
+    return row.valueVersion();
+  }
+
+  private void absorbRow(long hash, RootRecord row) {
     byte[] key = row.key().toByteArray();
     if (Slots.getShard(key, leader.replica.host.getShardCount()) != leader.shard) {
       return;
