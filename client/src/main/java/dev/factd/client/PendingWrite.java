@@ -1,7 +1,7 @@
 package dev.factd.client;
 
 import dev.factd.client.internal.NodeConnection;
-import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.List;
@@ -43,7 +43,7 @@ final class PendingWrite {
     this.request = request.toBuilder().clearId().build();
     this.byteCount = this.request.getSerializedSize();
     this.deadlineNanos = System.nanoTime() + timeoutNanos;
-    this.keys = request.getChangesList().stream().map(PendingWrite::getKey).toList();
+    this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
   }
 
   /**
@@ -55,18 +55,5 @@ final class PendingWrite {
         || unresolvedAttemptCount > 0
         || (nextNode.isHealthy() && !nextNode.equals(failedNode))
         || deadlineNanos - nowNanos > 2 * failureLatencyNanos + REFUSAL_MARGIN_NANOS;
-  }
-
-  private static String getKey(Change change) {
-    return switch (change.getChangeCase()) {
-      case PUT -> change.getPut().getKey();
-      case DELETE_EVIDENCE -> change.getDeleteEvidence();
-      case REDEFINE_FACT -> change.getRedefineFact().getKey();
-      case INVALIDATE_FACT -> change.getInvalidateFact();
-      case DELETE_FACT -> change.getDeleteFact();
-      case SET_FUNCTION_VERSION -> change.getSetFunctionVersion().getFunction();
-      case SET_HOLD_POLICY -> change.getSetHoldPolicy().getPrefix();
-      case CHANGE_NOT_SET -> "";
-    };
   }
 }

@@ -4,9 +4,9 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
 import dev.factd.core.api.RequestException;
-import dev.factd.core.root.Changes;
 import dev.factd.core.table.LongTable;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.InputKey;
@@ -100,9 +100,9 @@ final class Requests {
         case DELETE_EVIDENCE, INVALIDATE_FACT, DELETE_FACT, SET_HOLD_POLICY -> {}
       }
       if (change.hasSetHoldPolicy()) {
-        checkPrefix("prefix", Changes.getKey(change));
+        checkPrefix("prefix", ChangeKeys.getKey(change));
       } else {
-        checkKey("key", Changes.getKey(change));
+        checkKey("key", ChangeKeys.getKey(change));
       }
     }
   }

@@ -7,7 +7,9 @@ import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -29,7 +31,9 @@ import java.util.stream.LongStream;
  */
 final class WriteCoalescer {
   private static final long MAX_GROUP_BYTES = 8 << 20;
-  private static final long MAX_HELD_BYTES = 64 << 20;
+
+  // One more write can merge all held writes into one entry, which must fit in a peer message.
+  private static final long MAX_HELD_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
 
   private record HeldWrite(long order, long arrivalNanos, WriteRequest request) {}
 
@@ -161,7 +165,7 @@ final class WriteCoalescer {
       Integer limit = null;
       // The policies are sorted, so the last matching prefix is the longest.
       for (Map.Entry<String, Integer> policy : holdPolicies.entrySet()) {
-        if (Changes.getKey(change).startsWith(policy.getKey())) {
+        if (ChangeKeys.getKey(change).startsWith(policy.getKey())) {
           limit = policy.getValue();
         }
       }
