@@ -86,7 +86,8 @@ public final class FactdClient implements AutoCloseable {
 
   /**
    * Stores a record if its version is {@code expectedVersion}, where 0 means absent. Otherwise the
-   * outcome is CONDITION_FAILED.
+   * outcome is CONDITION_FAILED. Take the version from {@link #get}, or from the revision of a
+   * write whose {@code is_overwritten} is false.
    */
   public WriteResponse compareAndSet(String key, long expectedVersion, ByteString value) {
     return cluster.await(() -> asyncClient.compareAndSet(key, expectedVersion, value));

@@ -47,8 +47,17 @@ public abstract class WriteCommand extends ClientCommand {
               .formatted(condition.getKey(), condition.getVersion(), response.getRevision()));
     }
     printResult(
-        "revision " + response.getRevision(),
-        () -> Map.of("revision", response.getRevision(), "held_ms", response.getHeldMs()));
+        "revision "
+            + response.getRevision()
+            + (response.getIsOverwritten() ? " (overwritten by a later write)" : ""),
+        () ->
+            Map.of(
+                "revision",
+                response.getRevision(),
+                "held_ms",
+                response.getHeldMs(),
+                "is_overwritten",
+                response.getIsOverwritten()));
     return ExitStatus.OK;
   }
 

@@ -6,6 +6,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.WriteId;
@@ -15,6 +16,7 @@ import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +27,9 @@ final class RootState {
   /** The effects of one entry. {@code responses} is parallel to its writes. */
   record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
 
+  /** A row, and the index in the entry of the write that produced it. */
+  private record StagedRow(RootRecord row, int writeIndex) {}
+
   final EvidenceTable table;
   final Map<String, Integer> holdPolicies = new TreeMap<>();
   WriteHistory history = new WriteHistory();
@@ -32,8 +37,9 @@ final class RootState {
 
   // The rows of the entry being applied. Other threads read the table at any moment, and must
   // never see two values of a key with one version, so only a key's last row reaches it.
-  private final Long2ObjectLinkedOpenHashMap<RootRecord> stagedRows =
+  private final Long2ObjectLinkedOpenHashMap<StagedRow> stagedRows =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final BitSet overwrittenIndexes = new BitSet();
 
   RootState(EvidenceTable table) {
     this.table = table;
@@ -48,10 +54,15 @@ final class RootState {
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
-      responses.add(response != null ? response : applyWrite(revision, write));
+      responses.add(response != null ? response : applyWrite(revision, write, responses.size()));
     }
+    for (int index : overwrittenIndexes.stream().toArray()) {
+      history.markOverwritten(entry.getWrites(index).getRequest().getId());
+      responses.set(index, responses.get(index).toBuilder().setIsOverwritten(true).build());
+    }
+    overwrittenIndexes.clear();
     LongArrayList changedHashes = new LongArrayList(stagedRows.keySet());
-    changedHashes.forEach(hash -> table.put(hash, stagedRows.get(hash)));
+    changedHashes.forEach(hash -> table.put(hash, stagedRows.get(hash).row()));
     stagedRows.clear();
     stagedRows.trim(64);
     if (isLayoutChange(entry)) {
@@ -62,7 +73,7 @@ final class RootState {
     return new Applied(changedHashes, responses);
   }
 
-  private WriteResponse applyWrite(long revision, LoggedWrite write) {
+  private WriteResponse applyWrite(long revision, LoggedWrite write, int writeIndex) {
     WriteRequest request = write.getRequest();
     WriteId id = request.getId();
     WriteResponse.Builder response =
@@ -76,11 +87,14 @@ final class RootState {
       for (int index = 0; index < hashes.length; index++) {
         long hash = hashes[index];
         if (!history.claimKey(id, hash, revision)) {
+          overwrittenIndexes.set(writeIndex);
           continue;
         }
         RootRecord next = applyChange(revision, request.getChanges(index), getRow(hash));
-        if (next != null) {
-          stagedRows.put(hash, next);
+        StagedRow replaced =
+            next == null ? null : stagedRows.put(hash, new StagedRow(next, writeIndex));
+        if (replaced != null && replaced.writeIndex() != writeIndex) {
+          overwrittenIndexes.set(replaced.writeIndex());
         }
       }
     }
@@ -89,8 +103,8 @@ final class RootState {
   }
 
   private @Nullable RootRecord getRow(long hash) {
-    RootRecord staged = stagedRows.get(hash);
-    return staged != null ? staged : table.getRecord(hash);
+    StagedRow staged = stagedRows.get(hash);
+    return staged != null ? staged.row() : table.getRecord(hash);
   }
 
   private void checkWrite(WriteRequest request, long[] hashes, WriteResponse.Builder response) {
@@ -106,7 +120,7 @@ final class RootState {
     for (int index = 0; index < hashes.length; index++) {
       RootRecord record = getRow(hashes[index]);
       if (record != null
-          && !record.key().toStringUtf8().equals(Changes.getKey(request.getChanges(index)))) {
+          && !record.key().toStringUtf8().equals(ChangeKeys.getKey(request.getChanges(index)))) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION).setFailedIndex(index);
         return;
       }
@@ -117,7 +131,7 @@ final class RootState {
   /** Returns the key's new row, or null if it stays as it is. */
   private @Nullable RootRecord applyChange(
       long revision, Change change, @Nullable RootRecord previous) {
-    ByteString key = ByteString.copyFromUtf8(Changes.getKey(change));
+    ByteString key = ByteString.copyFromUtf8(ChangeKeys.getKey(change));
     RootRecord live = previous == null || previous.isDeleted() ? null : previous;
     RootRecord tombstone = new RootRecord(key, revision, revision, true, ByteString.EMPTY);
     return switch (change.getChangeCase()) {

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteHistory {
   private static final int CAPACITY = 1 << 20;
-  private static final int OUTCOME_BITS = 8;
+  // A result holds the outcome, then this flag, then the failed index.
+  private static final int OVERWRITTEN_FLAG = 1 << 7;
+  private static final int FAILED_INDEX_SHIFT = 8;
 
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
 
@@ -49,8 +51,9 @@ final class WriteHistory {
     }
     return WriteResponse.newBuilder()
         .setRevision(ring[offset + 1])
-        .setOutcomeValue((int) ring[offset + 2] & ((1 << OUTCOME_BITS) - 1))
-        .setFailedIndex((int) (ring[offset + 2] >>> OUTCOME_BITS))
+        .setOutcomeValue((int) ring[offset + 2] & (OVERWRITTEN_FLAG - 1))
+        .setIsOverwritten((ring[offset + 2] & OVERWRITTEN_FLAG) != 0)
+        .setFailedIndex((int) (ring[offset + 2] >>> FAILED_INDEX_SHIFT))
         .build();
   }
 
@@ -60,7 +63,15 @@ final class WriteHistory {
   }
 
   void addResult(WriteId id, long revision, WriteOutcome outcome, int failedIndex) {
-    add(identify(id), revision, (long) failedIndex << OUTCOME_BITS | outcome.getNumber());
+    add(identify(id), revision, (long) failedIndex << FAILED_INDEX_SHIFT | outcome.getNumber());
+  }
+
+  /** Sets {@code is_overwritten} in the result of {@code id}, unless that has been evicted. */
+  void markOverwritten(WriteId id) {
+    int offset = offsets.get(identify(id));
+    if (offset >= 0) {
+      ring[offset + 2] |= OVERWRITTEN_FLAG;
+    }
   }
 
   /** Returns false if a later write of the same client has changed the key. */
