@@ -66,7 +66,7 @@ Seeds 1 to 24,000 of the simulation pass, 8,000 of them with membership changes.
 
 ## Known gaps
 
-- If every founding voter starts with `--nodes` and an empty disk, and hears from no current member first, they found a second
+- If every founding node starts with `--nodes` and an empty disk, and hears from no current member first, they found a second
   cluster. Members ignore removed ids, but a client that still has those addresses does not. Starting with `--address` rules it out.
 - Balance counts replicas, not their size or load. Preferred leaders move only between the replicas of one shard.
 - The shard and replica counts are fixed at founding.

@@ -1,6 +1,7 @@
 package dev.factd.consensus.rejoin;
 
 import dev.factd.consensus.Members;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -176,6 +177,11 @@ public final class Rejoin {
 
   /** Describes what a replica that has not caught up waits for. */
   public String describeWait() {
+    if (isFoundingBlocked()) {
+      return newestState.lastEntry().equals(LogPosition.EMPTY)
+          ? "waiting for nodes " + listSilentLearners() + " to confirm that the cluster is new"
+          : "every voter has an empty disk, but another node has data; see the survivors option";
+    }
     if (floor == null) {
       return "waiting for the log positions of nodes "
           + survey.listSilentVoters(getMembership())
@@ -225,7 +231,11 @@ public final class Rejoin {
     if (!survey.isSufficient(getMembership(), nodesToFence)) {
       return;
     }
-    if (previousSurvey != null) {
+    if (isFoundingBlocked()) {
+      if (contacts.addAll(listSilentLearners())) {
+        sendSurveyQueries();
+      }
+    } else if (previousSurvey != null) {
       setFloor(previousSurvey, survey);
       // Surveys go on until the log reaches the floor: its only holder may lose its disk.
       newestState = host.readState();
@@ -236,6 +246,25 @@ public final class Rejoin {
       sendSurveyQueries();
       evaluateSurvey();
     }
+  }
+
+  /**
+   * Voters that all have empty disks would start a new log. They may only if every learner's log is
+   * empty too: otherwise the group exists, and its learners would go on serving the old state.
+   */
+  private boolean isFoundingBlocked() {
+    return floor == null
+        && survivors.isEmpty()
+        && host.readState().isEmpty()
+        && getMembership().listAllVoters().stream()
+            .allMatch(voter -> voter == nodeId || survey.hasReplyFromEmptyDisk(voter))
+        && !(newestState.lastEntry().equals(LogPosition.EMPTY) && listSilentLearners().isEmpty());
+  }
+
+  private List<Integer> listSilentLearners() {
+    return getMembership().members().learners().stream()
+        .filter(learner -> learner != nodeId && !survey.getReplies().containsKey(learner))
+        .toList();
   }
 
   private void setFloor(Survey... surveys) {

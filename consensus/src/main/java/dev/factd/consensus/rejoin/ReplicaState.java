@@ -7,4 +7,9 @@ package dev.factd.consensus.rejoin;
  * @param lastEntry its last entry, including entries that are not yet on disk
  */
 public record ReplicaState(
-    long term, boolean isLeaderOrCandidate, LogPosition lastEntry, Membership membership) {}
+    long term, boolean isLeaderOrCandidate, LogPosition lastEntry, Membership membership) {
+  /** Returns whether the replica has neither voted nor stored an entry. */
+  boolean isEmpty() {
+    return term == 0 && lastEntry.equals(LogPosition.EMPTY);
+  }
+}

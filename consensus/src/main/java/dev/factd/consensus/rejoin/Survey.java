@@ -33,6 +33,11 @@ final class Survey {
     return silentVoters;
   }
 
+  boolean hasReplyFromEmptyDisk(int senderId) {
+    PositionReply reply = replies.get(senderId);
+    return reply != null && reply.state().isEmpty();
+  }
+
   boolean hasRestoredReply(int senderId) {
     PositionReply reply = replies.get(senderId);
     return reply != null && reply.isRestored();

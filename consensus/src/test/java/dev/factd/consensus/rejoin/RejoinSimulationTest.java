@@ -95,6 +95,24 @@ class RejoinSimulationTest {
     assertThat(simulation.replicas.get(0).isLeader()).isTrue();
   }
 
+  @Test
+  void votersWithEmptyDisksStartNoNewLogBesideALearnerWithData() {
+    RejoinSimulation simulation = new RejoinSimulation(0, 3, 1, Defect.NONE);
+    simulation.runUntilRecovered();
+    for (int voter = 0; voter < 3; voter++) {
+      simulation.restartReplica(voter, DiskImage.EMPTY);
+    }
+    Rejoin rejoin = simulation.replicas.get(0).rejoin;
+
+    simulation.runTicks(selectNodes(0, 1, 2), RECOVERY_TICKS + 1);
+    assertThat(rejoin.isRestored()).isFalse();
+    assertThat(rejoin.describeWait()).contains("nodes [3] to confirm that the cluster is new");
+
+    simulation.runTicks(selectNodes(0, 1, 2, 3), RECOVERY_TICKS);
+    assertThat(rejoin.isRestored()).isFalse();
+    assertThat(rejoin.describeWait()).contains("another node has data");
+  }
+
   private static RejoinSimulation runForgottenVote(Defect defect) {
     RejoinSimulation simulation = startWithLeaderZero(defect);
     DiskImage oldDisk = simulation.replicas.get(1).readDisk();
