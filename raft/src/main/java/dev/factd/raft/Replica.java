@@ -17,9 +17,13 @@ import dev.factd.raft.storage.Disk;
 import dev.factd.raft.storage.FileSnapshotStorage;
 import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the parts of one replica. Runs on the group thread unless a method says otherwise. */
 final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   private final NodeContext context;
   private final GroupDefinition definition;
   private final GroupThread thread;
@@ -29,6 +33,7 @@ final class Replica {
   private final RaftNode node;
   private final Delivery delivery;
   private final Leadership leadership;
+  private final Snapshotter snapshotter;
   private final Applier applier;
   private final RejoinDriver rejoin;
   private final ElectionTrigger elections;
@@ -52,12 +57,13 @@ final class Replica {
     node = new RaftNode(definition.groupId(), context.nodeId());
     delivery = new Delivery(definition, thread);
     leadership = new Leadership(context.nodeId(), node, channel, delivery, thread);
-    Snapshotter snapshotter =
+    snapshotter =
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
     applier = new Applier(node, delivery, snapshotter, leadership, thread);
     rejoin = new RejoinDriver(context, definition, node, channel, delivery);
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
-    SnapshotTransfers transfers = new SnapshotTransfers(context, node, storage.snapshots(), thread);
+    SnapshotTransfers transfers =
+        new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);
     requests = new RequestHandler(node, channel, rejoin, elections, transfers);
   }
 
@@ -119,6 +125,15 @@ final class Replica {
   /** Any thread may call it. */
   String describeRecovery() {
     return delivery.isCaughtUp() ? "" : rejoin.getDescription();
+  }
+
+  /** Writes the state in memory again. A restart would discard the log with the damaged file. */
+  private void replaceSnapshot() {
+    if (snapshotter.requestSnapshot()) {
+      LOG.warn("Group {} replaces its damaged snapshot", definition.groupId());
+      // SOFAJRaft takes no second snapshot at one index, and each term starts with an entry.
+      leadership.replaceTerm(node.readState().term());
+    }
   }
 
   private void handleTick() {

@@ -16,14 +16,21 @@ final class SnapshotTransfers {
   private final RaftNode node;
   private final SnapshotDirectory directory;
   private final GroupThread thread;
+  private final Runnable damageHandler;
   private @Nullable Responder installation;
 
+  /** {@code damageHandler} runs on the group thread if a download finds the snapshot damaged. */
   SnapshotTransfers(
-      NodeContext context, RaftNode node, SnapshotDirectory directory, GroupThread thread) {
+      NodeContext context,
+      RaftNode node,
+      SnapshotDirectory directory,
+      GroupThread thread,
+      Runnable damageHandler) {
     this.context = context;
     this.node = node;
     this.directory = directory;
     this.thread = thread;
+    this.damageHandler = damageHandler;
   }
 
   void installSnapshot(InstallSnapshotRequest request, Responder responder) {
@@ -56,6 +63,9 @@ final class SnapshotTransfers {
                   ChunkResponse.newBuilder()
                       .setData(UnsafeByteOperations.unsafeWrap(chunk))
                       .build());
+            }
+            if (request.getOffset() == 0 && directory.isCurrentDamaged()) {
+              thread.execute(damageHandler);
             }
           } catch (IOException e) {
             thread.fail(e);

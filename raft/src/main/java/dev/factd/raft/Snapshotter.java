@@ -31,6 +31,7 @@ final class Snapshotter {
   private long logBytes;
   private double thresholdFactor;
   private volatile boolean isSaving;
+  private volatile boolean isRequested;
 
   Snapshotter(
       NodeContext context,
@@ -50,11 +51,23 @@ final class Snapshotter {
     logBytes += bytes;
   }
 
+  /**
+   * Makes the next applied entry cause a snapshot. Returns false if one is already requested or
+   * being saved. Runs on the group thread.
+   */
+  boolean requestSnapshot() {
+    if (isRequested || isSaving) {
+      return false;
+    }
+    isRequested = true;
+    return true;
+  }
+
   void saveIfDue(RaftNode node) {
     SnapshotFile last = directory.getCurrent();
     long thresholdBytes =
         Math.max(context.settings().minimumSnapshotLogBytes(), last == null ? 0 : last.rawBytes());
-    if (!isSaving && logBytes > thresholdBytes * thresholdFactor) {
+    if (!isSaving && (isRequested || logBytes > thresholdBytes * thresholdFactor)) {
       isSaving = true;
       node.snapshotSync(status -> isSaving = false);
     }
@@ -114,6 +127,7 @@ final class Snapshotter {
   }
 
   private void startInterval() {
+    isRequested = false;
     logBytes = 0;
     thresholdFactor = 1 + ThreadLocalRandom.current().nextDouble(MAX_JITTER);
   }

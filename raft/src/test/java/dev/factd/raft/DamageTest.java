@@ -133,6 +133,31 @@ class DamageTest {
     }
   }
 
+  @Test
+  void leaderReplacesItsDamagedSnapshot() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);
+      cluster.startVoters();
+      cluster.moveLeadership(0);
+      cluster.commitUntilLogIsCompacted(0);
+      // After this restart, no snapshot is due or being saved.
+      cluster.crashNodes(0, 1, 2);
+      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(1 << 30);
+      cluster.startVoters();
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      cluster.crashNodes(2);
+      cluster.wipeDisk(2);
+      Path damagedFile = cluster.listFiles(0, "snapshot").getLast();
+      flipByte(damagedFile, 500);
+
+      cluster.startNodes(2);
+
+      cluster.waitForConvergence();
+      await().until(() -> !cluster.listFiles(0, "snapshot").getLast().equals(damagedFile));
+    }
+  }
+
   private TestCluster startWithDamagedNodeZero(int voterCount, Damage damage) throws IOException {
     TestCluster cluster = new TestCluster(directory, voterCount);
     cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current snapshot, and older ones while they are being sent. Thread-safe. */
@@ -55,6 +56,17 @@ public final class SnapshotDirectory {
           path, channel, offset, Math.clamp(channel.size() - offset, 0, maxBytes));
     } catch (NoSuchFileException e) {
       return null;
+    }
+  }
+
+  /** Reads all of the current snapshot, and returns whether it fails its checksum or is missing. */
+  public boolean isCurrentDamaged() throws IOException {
+    SnapshotFile file = current;
+    try {
+      return file != null && SnapshotFile.verify(file.path()).checksum() != file.checksum();
+    } catch (DamagedDataException | NoSuchFileException _) {
+      // A newer snapshot may have replaced the file meanwhile.
+      return Objects.equals(file, current);
     }
   }
 
