@@ -46,6 +46,7 @@ import java.util.function.Consumer;
 /** The gRPC API over a node's handlers. Each call runs on its connection's I/O loop. */
 final class FactdService extends FactdGrpc.FactdImplBase {
   private final NodeApi node;
+  private final ResponseBudget budget = new ResponseBudget();
   private final ThreadLocal<Executor> connectionLoop;
 
   FactdService(NodeApi node, EventExecutorGroup ioLoops) {
@@ -120,6 +121,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     return new ResponseStream<>(
             observer,
             connectionLoop.get(),
+            budget,
             WriteRequests::getRequestsCount,
             WriteResponses::getResponsesCount)
         .open(sink -> new StatelessSession<>(requests -> submitWrites(requests, sink)));
@@ -132,6 +134,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
         new ResponseStream<>(
             observer,
             connectionLoop.get(),
+            budget,
             LookupRequest::getKeysCount,
             LookupResponse::getResultsCount);
     return stream.open(
@@ -140,13 +143,14 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> observer) {
-    return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get())
+    return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get(), budget)
         .open(node::openWorkSession);
   }
 
   @Override
   public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
-    return new ResponseStream<ConsumeRequest, ConsumeResponse>(observer, connectionLoop.get())
+    return new ResponseStream<ConsumeRequest, ConsumeResponse>(
+            observer, connectionLoop.get(), budget)
         .open(node::openConsumeSession);
   }
 

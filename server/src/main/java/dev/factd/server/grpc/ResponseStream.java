@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Responses have only repeated fields, so those that are queued together are merged into one
  * message. While the client does not read, no request is read either. The stream ends if the
- * responses to requests that were already read exceed {@link #MAX_UNSENT_BYTES}.
+ * responses to requests that were already read exceed {@link #MAX_UNSENT_BYTES}, or {@link
+ * #MAX_MERGED_BYTES} while the node's {@link ResponseBudget} is exhausted.
  */
 final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   static final long MAX_UNSENT_BYTES = 128 << 20;
@@ -32,6 +33,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
 
   private final ServerCallStreamObserver<R> call;
   private final Executor loop;
+  private final ResponseBudget budget;
   private final ToIntFunction<Q> countExpectedResults;
   private final ToIntFunction<R> countResults;
   private final Queue<R> submittedResponses = new ConcurrentLinkedQueue<>();
@@ -42,6 +44,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private @Nullable Session<Q> session;
 
   private long outstandingResultCount;
+  private long budgetedBytes;
   private boolean isReadPending;
   private boolean isHalfClosed;
   private boolean isClosed;
@@ -53,17 +56,19 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   ResponseStream(
       StreamObserver<R> observer,
       Executor loop,
+      ResponseBudget budget,
       ToIntFunction<Q> countExpectedResults,
       ToIntFunction<R> countResults) {
     this.call = (ServerCallStreamObserver<R>) observer;
     this.loop = loop;
+    this.budget = budget;
     this.countExpectedResults = countExpectedResults;
     this.countResults = countResults;
   }
 
   /** The call completes right after the client's last request. */
-  ResponseStream(StreamObserver<R> observer, Executor loop) {
-    this(observer, loop, _ -> 0, _ -> 0);
+  ResponseStream(StreamObserver<R> observer, Executor loop, ResponseBudget budget) {
+    this(observer, loop, budget, _ -> 0, _ -> 0);
   }
 
   /** Opens the session, and returns the observer of the call's requests. */
@@ -111,7 +116,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   @Override
   public void sendResponse(R response) {
     long previousByteCount = unsentByteCount.getAndAdd(response.getSerializedSize());
-    if (previousByteCount > MAX_UNSENT_BYTES) {
+    if (exceedsShare(previousByteCount, 1)) {
       isOverflowed = true;
     }
     if (!isOverflowed) {
@@ -127,9 +132,24 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     loop.execute(() -> closeWithStatus(Errors.toStatus(error)));
   }
 
-  /** Returns whether half of {@link #MAX_UNSENT_BYTES} is in use. Any thread may call this. */
+  /** Returns whether half of either limit is in use. Any thread may call this. */
   boolean isCongested() {
-    return unsentByteCount.get() > MAX_UNSENT_BYTES / 2;
+    return exceedsShare(unsentByteCount.get(), 2);
+  }
+
+  private boolean exceedsShare(long byteCount, int divisor) {
+    return byteCount > MAX_UNSENT_BYTES / divisor
+        || (byteCount > MAX_MERGED_BYTES
+            && budget.getUsedBytes() > ResponseBudget.MAX_BYTES / divisor);
+  }
+
+  /** Rounds down to whole messages, so that a stream that keeps up writes no shared counter. */
+  private void updateBudget() {
+    long byteCount = isClosed ? 0 : unsentByteCount.get() / MAX_MERGED_BYTES * MAX_MERGED_BYTES;
+    if (byteCount != budgetedBytes) {
+      budget.addUsedBytes(byteCount - budgetedBytes);
+      budgetedBytes = byteCount;
+    }
   }
 
   private void flushResponses() {
@@ -143,7 +163,8 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     if (isOverflowed) {
       closeWithStatus(
           Status.RESOURCE_EXHAUSTED.withDescription(
-              "the stream has more than " + MAX_UNSENT_BYTES + " bytes of unread responses"));
+              "unread responses exceed %d bytes on the stream, or %d bytes on the node"
+                  .formatted(MAX_UNSENT_BYTES, ResponseBudget.MAX_BYTES)));
     }
   }
 
@@ -153,6 +174,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       outstandingResultCount -= countResults.applyAsInt(response);
       call.onNext(response);
     }
+    updateBudget();
     if (isClosed || !unsentResponses.isEmpty()) {
       return;
     }
@@ -196,7 +218,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private void closeSession() {
     isClosed = true;
     unsentResponses.clear();
-
+    updateBudget();
     if (session != null) {
       session.close();
       session = null;

@@ -250,6 +250,43 @@ final class GrpcServerTest {
   }
 
   @Test
+  void refusesLookupsWhileOtherStreamsExhaustTheBudget() throws Exception {
+    int keyCount = 48;
+    lookupValue = LARGE_VALUE;
+    LookupRequest request =
+        LookupRequest.newBuilder().addAllKeys(Collections.nCopies(keyCount, "quote")).build();
+    List<BlockingClientCall<LookupRequest, LookupResponse>> calls = new ArrayList<>();
+    while ((long) calls.size() * keyCount * LARGE_VALUE.size()
+        < ResponseBudget.MAX_BYTES + (1 << 28)) {
+      calls.add(stub.streamLookups());
+      calls.getLast().write(request);
+      calls.getLast().halfClose();
+      // The responses of the unary call are queued on the connection's loop after the stream's.
+      stub.lookup(LookupRequest.newBuilder().addKeys("quote").build());
+    }
+
+    assertThat(countRefusals(calls.getLast())).isPositive();
+    for (var call : calls.subList(0, calls.size() - 1)) {
+      countRefusals(call);
+    }
+    var laterCall = stub.streamLookups();
+    laterCall.write(request);
+    laterCall.halfClose();
+    assertThat(countRefusals(laterCall)).isZero();
+  }
+
+  private static long countRefusals(BlockingClientCall<?, LookupResponse> call) throws Exception {
+    long refusalCount = 0;
+    for (LookupResponse response; (response = call.read()) != null; ) {
+      refusalCount +=
+          response.getResultsList().stream()
+              .filter(result -> result.getErrorCode() == ErrorCode.ERROR_CODE_OVERLOADED)
+              .count();
+    }
+    return refusalCount;
+  }
+
+  @Test
   void closesTheSessionWhenTheClientCancels() throws Exception {
     var call = stub.work();
     call.write(WorkRequest.getDefaultInstance());
