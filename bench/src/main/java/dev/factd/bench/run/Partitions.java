@@ -39,15 +39,19 @@ final class Partitions {
     }
   }
 
-  /** No minority window is recorded while the root voters may change. */
-  synchronized void beginVoterChange() {
-    recordMinorityWindows();
+  /** Extends the active partitions to any new node, before that can become a voter. */
+  synchronized void beginVoterChange() throws IOException {
+    restartWindows();
     voterChangeCount++;
   }
 
-  /** Extends the active partitions to any new node. */
   synchronized void endVoterChange() throws IOException {
+    restartWindows();
     voterChangeCount--;
+  }
+
+  private void restartWindows() throws IOException {
+    recordMinorityWindows();
     for (Partition partition : activePartitions) {
       applyPartition(partition);
     }
@@ -67,7 +71,7 @@ final class Partitions {
   private void recordMinorityWindows() {
     long startNanos = lastChangeNanos + ACTIVATION_DELAY.toNanos();
     long endNanos = System.nanoTime();
-    if (endNanos <= startNanos || voterChangeCount > 0) {
+    if (endNanos <= startNanos) {
       return;
     }
     for (LocalNode node : run.getCluster().getMemberNodes()) {
@@ -81,6 +85,10 @@ final class Partitions {
   private boolean isMinority(int nodeId, Partition partition) {
     List<Integer> voters = run.getTopology().getRootVotersList();
     boolean isTarget = partition.nodeIds().contains(nodeId);
+    if (voterChangeCount > 0) {
+      // The voters are unknown, but a change adds a voter before it removes one.
+      return isTarget && partition.nodeIds().size() <= voters.size() / 2;
+    }
     return voters.stream().filter(voter -> partition.nodeIds().contains(voter) == isTarget).count()
         <= voters.size() / 2;
   }

@@ -153,14 +153,20 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public boolean isUnreachableSince(long timeNanos) {
+    return matchesRootMajority(timeNanos, voter -> isRootLinkDownSince(voter, nodeId, timeNanos));
+  }
+
+  @Override
+  public boolean isUnableToSendSince(long timeNanos) {
+    return matchesRootMajority(timeNanos, voter -> isRootLinkDownSince(nodeId, voter, timeNanos));
+  }
+
+  /** Either channel can carry a root entry, or tell a node which revisions are stable. */
+  private boolean isRootLinkDownSince(int senderId, int receiverId, long timeNanos) {
     Network network = cluster.getNetwork();
-    // A snapshot of the root group also tells a node which revisions are stable.
-    return matchesRootMajority(
-        timeNanos,
-        voter ->
-            network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
-                && network.isLinkDownSince(
-                    voter, nodeId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos));
+    return network.isLinkDownSince(senderId, receiverId, Network.PEER_CHANNEL, timeNanos)
+        && network.isLinkDownSince(
+            senderId, receiverId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos);
   }
 
   /** Returns whether the voters that do not match form no majority, in any recent layout. */

@@ -13,6 +13,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class History {
   static final class Write {
     final WriteRequest request;
     final Instant start;
+    final BitSet receiverNodeIds = new BitSet();
     long endNanos = NEVER;
     @Nullable WriteResponse response;
 

@@ -14,6 +14,9 @@ public interface NodeProbe {
   /** Returns whether no root majority could send to the node since a scheduler time. */
   boolean isUnreachableSince(long timeNanos);
 
+  /** Returns whether the node could send to no root majority since a scheduler time. */
+  boolean isUnableToSendSince(long timeNanos);
+
   /** Returns whether the node's root replica has caught up since the node started. */
   boolean hasCaughtUp();
 }

@@ -77,6 +77,7 @@ public final class RecordingNode implements NodeApi {
     Instant start = history.getInstant();
     History.Write write =
         history.writes.computeIfAbsent(request.getId(), id -> new History.Write(request, start));
+    write.receiverNodeIds.set(probe.getNodeId());
     return observeCall(request, node.write(request), response -> recordWrite(write, response));
   }
 
@@ -92,14 +93,17 @@ public final class RecordingNode implements NodeApi {
       history.checkInvariant(
           RULE_10_RETRY_APPLIES_ONCE,
           first.getOutcome() == response.getOutcome()
-              && first.getRevision() == response.getRevision(),
+              && first.getRevision() == response.getRevision()
+              && first.getIsOverwritten() == response.getIsOverwritten(),
           () -> "write " + write.request + " got " + first + " and then " + response);
     }
     history.recordRevision(response.getRevision());
     // A node that only receives can rightly report a write that a retry sent through another node.
     history.checkInvariant(
         P5_MINORITY_REFUSES,
-        !probe.isUnreachableSince(write.start.timeNanos()),
+        !probe.isUnreachableSince(write.start.timeNanos())
+            && (write.receiverNodeIds.cardinality() > 1
+                || !probe.isUnableToSendSince(write.start.timeNanos())),
         () -> "node " + probe.getNodeId() + " acknowledged " + write.request + " in a minority");
   }
 
