@@ -19,6 +19,7 @@ import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the production {@link Node}, from its start to its crash. */
 public final class SimulatedNode implements Environment, NodeProbe {
@@ -31,6 +32,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
+
+  // The replica that this run opened. It is kept after a removed node has destroyed it.
+  private @Nullable Replica rootReplica;
 
   SimulatedNode(SimulatedCluster cluster, int nodeId) {
     ClusterSettings settings = cluster.getSettings();
@@ -76,7 +80,13 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public ConsensusFactory getConsensusFactory() {
-    return cluster.getConsensus().createFactory(nodeId, process);
+    return cluster.getConsensus().createFactory(nodeId, process, this::recordReplica);
+  }
+
+  private void recordReplica(Replica replica) {
+    if (replica.getGroupId() == SimulatedConsensus.ROOT_GROUP_ID) {
+      rootReplica = replica;
+    }
   }
 
   @Override
@@ -184,7 +194,6 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public boolean hasCaughtUp() {
-    Replica root = cluster.getConsensus().findReplica(nodeId, SimulatedConsensus.ROOT_GROUP_ID);
-    return root != null && root.hasCaughtUp();
+    return rootReplica != null && rootReplica.hasCaughtUp();
   }
 }

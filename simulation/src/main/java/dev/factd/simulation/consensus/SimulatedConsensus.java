@@ -44,7 +44,8 @@ public final class SimulatedConsensus {
     this.settings = settings;
   }
 
-  public ConsensusFactory createFactory(int nodeId, SimulatedProcess process) {
+  public ConsensusFactory createFactory(
+      int nodeId, SimulatedProcess process, Consumer<Replica> openListener) {
     return new ConsensusFactory() {
       @Override
       public void deleteGroup(int groupId) {
@@ -71,6 +72,7 @@ public final class SimulatedConsensus {
         Address address = new Address(nodeId, groupId);
         replicas.put(address, replica);
         process.addCrashListener(() -> replicas.remove(address));
+        openListener.accept(replica);
         replica.start(preferredLeader == nodeId);
         return replica;
       }
