@@ -18,7 +18,7 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -116,8 +116,8 @@ final class LookupHandler {
           forwardAdmission.acquire(1);
           forwards
               .computeIfAbsent(shard, _ -> new Forward(request, waitEndNanos, sink))
-              .ids
-              .add(id);
+              .keys
+              .put(id, request.getKeys(index));
         } catch (RequestException e) {
           response.addResults(createRefusal(id, e));
         }
@@ -155,13 +155,14 @@ final class LookupHandler {
 
   /** The keys of one request that one shard's leader must answer. */
   private final class Forward implements ShardCalls.Call {
-    final LongLinkedOpenHashSet ids = new LongLinkedOpenHashSet(1);
-    private final LookupRequest request;
+    // By result id. The request is not kept: admission does not count its other keys.
+    final Long2ObjectLinkedOpenHashMap<String> keys = new Long2ObjectLinkedOpenHashMap<>(1);
+    private final boolean includesStaleValue;
     private final long waitEndNanos;
     private final Consumer<LookupResponse> sink;
 
     Forward(LookupRequest request, long waitEndNanos, Consumer<LookupResponse> sink) {
-      this.request = request;
+      this.includesStaleValue = request.getIncludeStaleValue();
       this.waitEndNanos = waitEndNanos;
       this.sink = sink;
     }
@@ -171,9 +172,8 @@ final class LookupHandler {
       ForwardedLookup.Builder lookup =
           ForwardedLookup.newBuilder()
               .setWaitMs((int) Math.max(0, Math.ceilDiv(waitEndNanos - now, 1_000_000)))
-              .setIncludeStaleValue(request.getIncludeStaleValue());
-      ids.forEach(
-          id -> lookup.addIds(id).addKeys(request.getKeys((int) (id - request.getFirstId()))));
+              .setIncludeStaleValue(includesStaleValue);
+      keys.forEach((id, key) -> lookup.addIds(id).addKeys(key));
       return ShardRequest.newBuilder().setLookup(lookup);
     }
 
@@ -181,7 +181,7 @@ final class LookupHandler {
     public boolean acceptReply(ShardReply reply) {
       LookupResponse.Builder response = LookupResponse.newBuilder();
       for (LookupResult result : reply.getLookup().getResultsList()) {
-        if (ids.remove(result.getId())) {
+        if (keys.remove(result.getId()) != null) {
           response.addResults(result);
         }
       }
@@ -189,13 +189,13 @@ final class LookupHandler {
         forwardAdmission.release(response.getResultsCount());
         sink.accept(response.build());
       }
-      return ids.isEmpty();
+      return keys.isEmpty();
     }
 
     @Override
     public void fail(RequestException error) {
-      forwardAdmission.release(ids.size());
-      sink.accept(createRefusals(ids.longStream(), error));
+      forwardAdmission.release(keys.size());
+      sink.accept(createRefusals(keys.keySet().longStream(), error));
     }
   }
 }
