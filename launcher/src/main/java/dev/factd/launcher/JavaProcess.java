@@ -114,6 +114,8 @@ public final class JavaProcess implements AutoCloseable {
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
       // Huge pages for off-heap tables, as in bin/factd.
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+      // SOFAJRaft takes over SIGUSR2, with which the JVM samples threads for JFR. 26 is SIGVTALRM.
+      builder.environment().putIfAbsent("_JAVA_SR_SIGNUM", "26");
       builder.environment().putAll(environment);
       Process process = builder.start();
       if (!isDetached) {
