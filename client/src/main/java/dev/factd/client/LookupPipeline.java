@@ -31,10 +31,14 @@ final class LookupPipeline implements Cluster.Listener {
   /** Later attempts wait for a sweep, which bounds the load on a cluster that refuses them. */
   private static final int PROMPT_ATTEMPT_COUNT = 3;
 
+  /** This many submissions may end a delay of {@link LookupPacing}. */
+  private static final int UNDELAYED_COUNT = 1024;
+
   private final Cluster cluster;
   private final int maxPendingCount;
   private final AtomicReference<@Nullable PendingLookup> submissionStack = new AtomicReference<>();
   private final Map<NodeConnection, LookupStream> streams = new HashMap<>();
+  private final LookupPacing pacing = new LookupPacing();
   private final PeriodicTask tickTask;
   private List<PendingLookup> retries = new ArrayList<>();
 
@@ -68,7 +72,8 @@ final class LookupPipeline implements Cluster.Listener {
         return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
       }
     } while (!submissionStack.compareAndSet(top, lookup));
-    if (top == null && !cluster.execute(this::drainSubmissions)) {
+    if ((top == null || lookup.stackDepth == UNDELAYED_COUNT)
+        && !cluster.execute(this::drainSubmissionsWhenDue)) {
       failSubmissions();
     }
     return lookup;
@@ -95,6 +100,10 @@ final class LookupPipeline implements Cluster.Listener {
     streams.remove(stream.getNode());
     stream.forEachUnfinished(lookup -> handleFailure(lookup, stream.getNode(), error));
     stream.getNode().getHealth().sendProbe();
+  }
+
+  void recordLatency(long latencyNanos) {
+    pacing.recordLatency(latencyNanos);
   }
 
   void publishPendingCount() {
@@ -125,6 +134,7 @@ final class LookupPipeline implements Cluster.Listener {
   @Override
   public void onClose() {
     FactdException error = Failures.createClosed();
+    failSubmissions();
     forEachUnfinished(lookup -> failLookup(lookup, error));
     publishPendingCount();
   }
@@ -151,12 +161,26 @@ final class LookupPipeline implements Cluster.Listener {
     }
   }
 
+  private void drainSubmissionsWhenDue() {
+    PendingLookup top = submissionStack.get();
+    long delayNanos =
+        top == null || pendingCount == 0 || cluster.isClosed()
+            ? 0
+            : pacing.getDelayNanos(top.stackDepth, streams.size(), System.nanoTime());
+    if (delayNanos > 0) {
+      cluster.schedule(this::drainSubmissions, delayNanos);
+    } else {
+      drainSubmissions();
+    }
+  }
+
   private void drainSubmissions() {
     if (cluster.isClosed()) {
       failSubmissions();
       return;
     }
     long nowNanos = System.nanoTime();
+    pacing.recordSend(nowNanos);
     PendingLookup lookup = takeSubmissions();
     while (lookup != null) {
       PendingLookup next = lookup.next;

@@ -126,6 +126,7 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
       }
     }
     if (hasAnswer) {
+      pipeline.recordLatency(latencyNanos);
       getNode().getHealth().recordResponse(nowNanos, latencyNanos);
     } else {
       getNode().getHealth().sendProbe();

@@ -157,7 +157,10 @@ final class OutboundLink {
         throw new ProtocolException(
             "the peer has node id " + hello.senderId() + ", expected " + peer.getNodeId());
       }
-      sendQueue = new SendQueue(connectedChannel);
+      sendQueue =
+          new SendQueue(
+              connectedChannel,
+              lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get);
       peer.onLaneConnected();
     }
 

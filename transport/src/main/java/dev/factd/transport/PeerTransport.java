@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ public final class PeerTransport implements Closeable {
                 ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
             new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true),
             new CopyOnWriteArrayList<>(),
+            new AtomicLong(),
             new FailureLog());
     peers = new PeerTable(context);
   }
@@ -135,6 +137,11 @@ public final class PeerTransport implements Closeable {
     if (peer != null && !droppedNodeIds.contains(nodeId)) {
       peer.getLink(lane).sendFrame(new Frame(channel, payload), delayNanos);
     }
+  }
+
+  /** Sets the least time between two writes to a connection. The barrier lane is exempt. */
+  public void setFlushInterval(long intervalNanos) {
+    context.flushIntervalNanos().set(intervalNanos);
   }
 
   /** Drops later messages to {@code droppedNodeIds}, and delays all others. Connections stay up. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The unsent frames of one connection. Any thread adds frames, and the connection's loop writes all
@@ -32,8 +33,12 @@ final class SendQueue {
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
   private final Runnable flushTask = this::flushFrames;
   private final List<Frame> batch = new ArrayList<>();
+  private final LongSupplier flushIntervalNanos;
+  private long flushedNanos = System.nanoTime();
 
-  SendQueue(Channel channel) {
+  /** {@code flushIntervalNanos} supplies the least time between two writes. */
+  SendQueue(Channel channel, LongSupplier flushIntervalNanos) {
+    this.flushIntervalNanos = flushIntervalNanos;
     this.channel = channel;
   }
 
@@ -56,8 +61,14 @@ final class SendQueue {
   }
 
   private void flushFrames() {
-    isFlushScheduled.set(false);
     long nowNanos = System.nanoTime();
+    long remainingNanos = flushedNanos + flushIntervalNanos.getAsLong() - nowNanos;
+    if (remainingNanos > 0) {
+      channel.eventLoop().schedule(flushTask, remainingNanos, TimeUnit.NANOSECONDS);
+      return;
+    }
+    flushedNanos = nowNanos;
+    isFlushScheduled.set(false);
     int batchByteCount = 0;
     Entry entry;
     while ((entry = entries.peek()) != null && nowNanos - entry.dueNanos() >= 0) {

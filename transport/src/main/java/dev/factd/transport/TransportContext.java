@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What all connections of one transport share. Every component is thread-safe. */
 record TransportContext(
@@ -12,4 +13,5 @@ record TransportContext(
     EventLoopGroup ioLoops,
     ChannelGroup openChannels,
     List<PeerListener> listeners,
+    AtomicLong flushIntervalNanos,
     FailureLog failureLog) {}

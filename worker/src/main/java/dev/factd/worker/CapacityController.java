@@ -10,6 +10,12 @@ final class CapacityController {
   /** Covers the time from a result to the lease that replaces it. */
   private static final double PREFETCH_NANOS = 20e6;
 
+  /** A worker with few slots for each node prefetches for several batches of results instead. */
+  private static final int PREFETCH_BATCH_COUNT = 4;
+
+  private static final int RESULTS_PER_BATCH = 4;
+  private static final long MAX_BATCH_NANOS = 16_000_000;
+
   /**
    * A new storm may run slower functions than the last, so a deeper prefetch is reached by
    * doubling.
@@ -31,6 +37,7 @@ final class CapacityController {
   private double meanComputeNanos;
   private double meanLeaseBytes;
   private long sampleCount;
+  private int nodeCount;
 
   CapacityController(int slotCount) {
     this.slotCount = slotCount;
@@ -62,6 +69,15 @@ final class CapacityController {
     return (long) (leaseCount * meanComputeNanos / slotCount);
   }
 
+  /** Returns how long the slots need to fill a batch of results for each node. */
+  long estimateBatchNanos() {
+    return Math.min(MAX_BATCH_NANOS, estimateRunNanos(RESULTS_PER_BATCH * nodeCount));
+  }
+
+  void setNodeCount(int nodeCount) {
+    this.nodeCount = nodeCount;
+  }
+
   /** Returns the capacity for the next interval, and starts that interval. */
   int updateCapacity(int shardCount) {
     int peakSum = Arrays.stream(peakCounts).sum();
@@ -80,7 +96,9 @@ final class CapacityController {
     if (sampleCount == 0) {
       return 0;
     }
-    double count = slotCount * PREFETCH_NANOS / Math.max(1, meanComputeNanos);
+    double prefetchNanos =
+        Math.max(PREFETCH_NANOS, (double) PREFETCH_BATCH_COUNT * estimateBatchNanos());
+    double count = slotCount * prefetchNanos / Math.max(1, meanComputeNanos);
     return Math.min(
         count, Math.min(MAX_PREFETCH_COUNT, MAX_PREFETCH_BYTES / Math.max(1, meanLeaseBytes)));
   }

@@ -233,8 +233,10 @@ final class Dispatcher {
   private void flushResultsWhenDue() {
     // Results free the capacity for new leases, so they can wait while the slots have work queued.
     long queuedNanos = capacityController.estimateRunNanos(queue.estimateSize());
+    long maxIntervalNanos =
+        Math.max(MAX_FLUSH_INTERVAL_NANOS, capacityController.estimateBatchNanos());
     long intervalNanos =
-        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(MAX_FLUSH_INTERVAL_NANOS, queuedNanos / 3));
+        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(maxIntervalNanos, queuedNanos / 3));
     long delayNanos = flushNanos + intervalNanos - System.nanoTime();
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
@@ -372,6 +374,7 @@ final class Dispatcher {
 
   private void updateCapacity() {
     isSaturated = isSaturated && !queue.hasIdleSlot();
+    capacityController.setNodeCount(cluster.getTopology().getNodesCount());
     int newCapacity =
         isDraining || isSaturated
             ? 0

@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
 
 /** Processes a family's ids in batches, with several blocking requests in flight. */
 final class Batches implements AutoCloseable {
-  private static final int CLIENT_COUNT = 4;
-  private static final int THREAD_COUNT = 8;
+  private static final int MIN_CLIENT_COUNT = 4;
+  private static final int MIN_THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 96;
+  private static final int MAX_CLIENT_COUNT = 16;
   private static final int MAX_BATCH_KEYS = 4096;
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
@@ -27,10 +29,17 @@ final class Batches implements AutoCloseable {
   }
 
   private final List<FactdClient> clients;
-  private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+  private final ExecutorService executor;
+  private final int threadCount;
 
   Batches(ClientOptions options) {
-    clients = IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> FactdClient.connect(options)).toList();
+    int nodeCount = options.endpoints().size();
+    threadCount = Math.clamp(3L * nodeCount, MIN_THREAD_COUNT, MAX_THREAD_COUNT);
+    executor = Executors.newFixedThreadPool(threadCount);
+    clients =
+        IntStream.range(0, Math.max(MIN_CLIENT_COUNT, Math.min(nodeCount, MAX_CLIENT_COUNT)))
+            .mapToObj(_ -> FactdClient.connect(options))
+            .toList();
   }
 
   /** {@code payloadBytes} estimates what each key adds to a request or response, beside itself. */
@@ -40,8 +49,8 @@ final class Batches implements AutoCloseable {
     int batchSize = Math.clamp(MAX_BATCH_BYTES / (keyBytes + payloadBytes), 1, MAX_BATCH_KEYS);
     AtomicLong nextId = new AtomicLong(family.firstId());
     List<Callable<Boolean>> loops = new ArrayList<>();
-    for (int thread = 0; thread < THREAD_COUNT; thread++) {
-      FactdClient client = clients.get(thread % CLIENT_COUNT);
+    for (int thread = 0; thread < threadCount; thread++) {
+      FactdClient client = clients.get(thread % clients.size());
       loops.add(
           () -> {
             long firstId;

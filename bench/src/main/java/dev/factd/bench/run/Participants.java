@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class Participants implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
   private static final int CORES_PER_PEAK_GENERATOR = 8;
+
+  /** A larger pool takes turns, or the announcements would saturate the coordinator's link. */
+  private static final int WORKERS_PER_ANNOUNCEMENT = 8;
 
   /** One participant, across restarts. */
   private static final class Member {
@@ -56,6 +60,7 @@ public final class Participants implements AutoCloseable {
   private final Run run;
   private final ServerSocket listener = new ServerSocket();
   private final List<Member> members = new ArrayList<>();
+  private final AtomicLong announcedRevision = new AtomicLong();
   private Message.Settings settings;
 
   Participants(Run run) throws IOException {
@@ -166,9 +171,14 @@ public final class Participants implements AutoCloseable {
 
   /** Tells remote participants of an acknowledged write. Never blocks. */
   void announceRevision(long revision) {
-    if (!isLocal()) {
-      offerHints(Role.LOAD, new Message.KnownRevision(revision));
-      offerHints(Role.WORKER, new Message.KnownRevision(revision));
+    if (!isLocal() && announcedRevision.getAndAccumulate(revision, Math::max) < revision) {
+      Message hint = new Message.KnownRevision(revision);
+      offerHints(Role.LOAD, hint);
+      int groupCount = Math.ceilDiv(getCount(Role.WORKER), WORKERS_PER_ANNOUNCEMENT);
+      findMembers(Role.WORKER)
+          .filter(member -> member.index % groupCount == revision % groupCount)
+          .flatMap(member -> Stream.ofNullable(member.link))
+          .forEach(link -> link.offerHint(hint));
     }
   }
 

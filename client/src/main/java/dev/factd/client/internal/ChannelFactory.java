@@ -21,6 +21,8 @@ public final class ChannelFactory {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
   private final EventLoop loop;
   private final ChannelCredentials credentials;
   private final Metadata headers = new Metadata();
@@ -48,6 +50,8 @@ public final class ChannelFactory {
         .channelType(NioSocketChannel.class)
         // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.
         .executor(loop)
+        // A fixed window spares the pings with which gRPC would estimate the bandwidth.
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .disableRetry()
         .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))

@@ -21,6 +21,9 @@ public interface Environment {
    */
   void sendMessage(int nodeId, PeerMessage message);
 
+  /** Permits a delay of later messages, other than barrier messages, in order to batch them. */
+  default void setFlushInterval(long intervalNanos) {}
+
   /**
    * Reports each new layout, on the node loop. The environment connects to its nodes, ignores its
    * former nodes and saves it in the background. If this node is a former one, it has stopped.

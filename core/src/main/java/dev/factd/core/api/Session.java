@@ -11,6 +11,11 @@ public interface Session<T> {
   interface Sink<R> {
     void sendResponse(R response);
 
+    /** Sends {@code response} with the next one, or else after about {@code maxDelayNanos}. */
+    default void sendDeferrableResponse(R response, long maxDelayNanos) {
+      sendResponse(response);
+    }
+
     /** Ends the stream with an error. */
     void fail(RequestException error);
   }

@@ -122,6 +122,7 @@ final class Member implements ShardHost, RootListener {
       return;
     }
     root.tick();
+    environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
     calls.tick(getBarrier().isHealthy());
     // An old disk replays old layouts, so replicas open only after a barrier.

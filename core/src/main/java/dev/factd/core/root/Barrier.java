@@ -24,9 +24,6 @@ public final class Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  // Rounds overlap at this interval, so a long round trip does not add up to its double.
-  private static final long OVERLAP_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-
   /** A shard leader's claim to lead in {@code term}. */
   public record LeaderClaim(int shard, long term, List<Integer> voters) {}
 
@@ -62,6 +59,7 @@ public final class Barrier {
   private final EvidenceFeed feed;
   private final EvidenceTable table;
   private final Host host;
+  private final Pacing pacing = new Pacing();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final Int2ObjectLinkedOpenHashMap<ShardWaiters> shards =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -75,6 +73,12 @@ public final class Barrier {
   private long completedRound;
   private long startedNanos;
   private long completedNanos;
+
+  // One round at a time is timed until it has its majority.
+  private long timedRound;
+  private long timedStartNanos;
+
+  private boolean isTimerSet;
   private boolean isRoundNeeded;
   private boolean isStartQueued;
   private volatile boolean isHealthy;
@@ -98,6 +102,10 @@ public final class Barrier {
   /** Whether a round has completed recently. It is false on the minority side. */
   public boolean isHealthy() {
     return isHealthy;
+  }
+
+  public Pacing getPacing() {
+    return pacing;
   }
 
   /** Calls one of the callbacks on the node loop. Any thread may call this. */
@@ -133,11 +141,26 @@ public final class Barrier {
     }
   }
 
+  /** Rounds overlap, so that a long round trip does not add up to its double. */
   private void startRoundIfDue() {
-    if (isRoundNeeded
-        && (majorityRound == startedRound
-            || (isHealthy && loop.getNanoTime() - startedNanos >= OVERLAP_NANOS))) {
-      startRound();
+    if (!isRoundNeeded) {
+      return;
+    }
+    long elapsedNanos = loop.getNanoTime() - startedNanos;
+    long delayNanos = pacing.getRoundIntervalNanos() - elapsedNanos;
+    if (delayNanos <= 0) {
+      if (majorityRound == startedRound
+          || (isHealthy && elapsedNanos >= pacing.getOverlapNanos())) {
+        startRound();
+      }
+    } else if (!isTimerSet) {
+      isTimerSet = true;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            isTimerSet = false;
+            startRoundIfDue();
+          });
     }
   }
 
@@ -145,6 +168,10 @@ public final class Barrier {
     isRoundNeeded = false;
     startedRound++;
     startedNanos = loop.getNanoTime();
+    if (timedRound <= majorityRound) {
+      timedRound = startedRound;
+      timedStartNanos = startedNanos;
+    }
     Map<Integer, Sync.Builder> requests = new LinkedHashMap<>();
     for (int voter : feed.getVoters()) {
       requests.put(voter, Sync.newBuilder());
@@ -212,6 +239,9 @@ public final class Barrier {
     List<Integer> voters = feed.getVoters();
     long round = findMajorityRound(voters, repliedRounds);
     if (round > majorityRound) {
+      if (majorityRound < timedRound && timedRound <= round) {
+        pacing.recordRoundTrip(loop.getNanoTime() - timedStartNanos);
+      }
       majorityRound = round;
       long revision = 0;
       for (int voter : voters) {
@@ -265,7 +295,8 @@ public final class Barrier {
     for (ShardWaiters shard : shards.values()) {
       hasWaiters |= expireWaiters(shard.waiters, now, "the root voters and of the shard");
     }
-    if (hasWaiters || !isHealthy || now - startedNanos >= PROBE_INTERVAL_NANOS) {
+    long repeatNanos = hasWaiters ? pacing.getFlushIntervalNanos() : PROBE_INTERVAL_NANOS;
+    if (!isHealthy || now - startedNanos >= repeatNanos) {
       startRound();
     }
   }

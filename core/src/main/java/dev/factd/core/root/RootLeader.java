@@ -18,6 +18,7 @@ final class RootLeader {
   final WriteCoalescer coalescer;
   private final ConsensusGroup group;
   private final EventLoop loop;
+  private final Pacing pacing;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
@@ -25,9 +26,13 @@ final class RootLeader {
   private long entryBytes;
   private long bytesInFlight;
   private int entriesInFlight;
+  private long flushedNanos;
   private boolean isFlushQueued;
+  private boolean isStopped;
 
-  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state) {
+  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state, Pacing pacing) {
+    this.pacing = pacing;
+    this.flushedNanos = loop.getNanoTime();
     this.term = term;
     this.group = group;
     this.loop = loop;
@@ -47,6 +52,11 @@ final class RootLeader {
     entriesInFlight++;
     bytesInFlight += payload.length;
     group.append(term, payload);
+  }
+
+  /** Cancels a delayed flush, because the replica may be destroyed before it is due. */
+  void stop() {
+    isStopped = true;
   }
 
   void onEntryCommitted(int payloadBytes) {
@@ -74,16 +84,23 @@ final class RootLeader {
   private void queueFlush() {
     if (!isFlushQueued && entryBytes > 0 && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       isFlushQueued = true;
-      loop.execute(
+      Runnable flush =
           () -> {
             isFlushQueued = false;
             flushEntry();
-          });
+          };
+      long delayNanos = flushedNanos + pacing.getRootEntryIntervalNanos() - loop.getNanoTime();
+      if (delayNanos > 0) {
+        loop.schedule(delayNanos, flush);
+      } else {
+        loop.execute(flush);
+      }
     }
   }
 
   private void flushEntry() {
-    if (entryBytes > 0) {
+    if (entryBytes > 0 && !isStopped) {
+      flushedNanos = loop.getNanoTime();
       appendEntry(entry.build());
       entry.clear();
       entryBytes = 0;

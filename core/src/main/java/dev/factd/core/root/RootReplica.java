@@ -272,6 +272,7 @@ public final class RootReplica implements StateMachine {
       survivorIds = Set.of();
       feed.setSurvivorIds(survivorIds);
     }
+    barrier.getPacing().setNodeCount(getLayout().getNodesCount());
     barrier.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
@@ -353,7 +354,7 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = new RootLeader(term, Objects.requireNonNull(group), loop, state);
+    leader = new RootLeader(term, Objects.requireNonNull(group), loop, state, barrier.getPacing());
     leaderStartRevision = feed.getReceivedRevision();
     droppingThrough = state.table.getDroppedThrough();
     if (state.layout.getGeneration() == 0) {
@@ -364,6 +365,9 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStop() {
+    if (leader != null) {
+      leader.stop();
+    }
     leader = null;
     listener.announceLeadership();
   }

@@ -30,6 +30,9 @@ final class Committer {
   private static final int MAX_FAILURE_LENGTH = 2000;
   private static final long MAX_COMPUTE_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  // In flush intervals. No repair waits for an outcome, so it can travel with the next lease.
+  private static final int OUTCOME_DELAY_FACTOR = 10;
+
   private final ShardLeader leader;
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
   private long commitCount;
@@ -68,7 +71,10 @@ final class Committer {
           .addVersions(isAccepted && isCommit(result) ? version : 0);
     }
     leader.log.addCallback(
-        () -> session.sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build()),
+        () ->
+            session.sink.sendDeferrableResponse(
+                WorkResponse.newBuilder().addOutcomes(outcomes).build(),
+                OUTCOME_DELAY_FACTOR * leader.getFlushIntervalNanos()),
         () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
   }
 

@@ -167,7 +167,9 @@ final class NoticeDelivery {
           feed.isStalled = true;
           return;
         }
-        feed.consumer.sink.sendResponse(ConsumeResponse.newBuilder().addBatches(batch).build());
+        feed.consumer.sink.sendDeferrableResponse(
+            ConsumeResponse.newBuilder().addBatches(batch).build(),
+            2 * leader.getFlushIntervalNanos());
         feed.unacknowledged.add(new SentBatch(batch.getLastVersion(), batch.getSerializedSize()));
         feed.unacknowledgedBytes += batch.getSerializedSize();
       }

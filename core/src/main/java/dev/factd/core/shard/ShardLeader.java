@@ -138,6 +138,11 @@ public final class ShardLeader {
     return tickNanos;
   }
 
+  /** Returns how long a message may wait for others, which is 0 on a fast network. */
+  long getFlushIntervalNanos() {
+    return replica.host.getBarrier().getPacing().getFlushIntervalNanos();
+  }
+
   private void tick() {
     long now = loop.getNanoTime();
     tickNanos = now;

@@ -41,13 +41,14 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
 /** The gRPC API over a node's handlers. Each call runs on its connection's I/O loop. */
 final class FactdService extends FactdGrpc.FactdImplBase {
   private final NodeApi node;
   private final ResponseBudget budget = new ResponseBudget();
-  private final ThreadLocal<Executor> connectionLoop;
+  private final ThreadLocal<ScheduledExecutorService> connectionLoop;
 
   FactdService(NodeApi node, EventExecutorGroup ioLoops) {
     this.node = node;

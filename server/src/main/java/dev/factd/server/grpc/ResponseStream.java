@@ -11,7 +11,8 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -32,12 +33,13 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   static final int MAX_MERGED_BYTES = 1 << 20;
 
   private final ServerCallStreamObserver<R> call;
-  private final Executor loop;
+  private final ScheduledExecutorService loop;
   private final ResponseBudget budget;
   private final ToIntFunction<Q> countExpectedResults;
   private final ToIntFunction<R> countResults;
   private final Queue<R> submittedResponses = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final AtomicBoolean isTimerSet = new AtomicBoolean();
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final Runnable flushTask = this::flushResponses;
   private final Queue<R> unsentResponses = new ArrayDeque<>();
@@ -55,7 +57,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   /** After the client's last request, the call completes when all expected results are sent. */
   ResponseStream(
       StreamObserver<R> observer,
-      Executor loop,
+      ScheduledExecutorService loop,
       ResponseBudget budget,
       ToIntFunction<Q> countExpectedResults,
       ToIntFunction<R> countResults) {
@@ -67,7 +69,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   }
 
   /** The call completes right after the client's last request. */
-  ResponseStream(StreamObserver<R> observer, Executor loop, ResponseBudget budget) {
+  ResponseStream(StreamObserver<R> observer, ScheduledExecutorService loop, ResponseBudget budget) {
     this(observer, loop, budget, _ -> 0, _ -> 0);
   }
 
@@ -115,15 +117,38 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
 
   @Override
   public void sendResponse(R response) {
+    submitResponse(response);
+    if (isFlushScheduled.compareAndSet(false, true)) {
+      loop.execute(flushTask);
+    }
+  }
+
+  @Override
+  public void sendDeferrableResponse(R response, long maxDelayNanos) {
+    if (maxDelayNanos == 0) {
+      sendResponse(response);
+      return;
+    }
+    submitResponse(response);
+    if (isTimerSet.compareAndSet(false, true)) {
+      var _ =
+          loop.schedule(
+              () -> {
+                isTimerSet.set(false);
+                flushResponses();
+              },
+              maxDelayNanos,
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void submitResponse(R response) {
     long previousByteCount = unsentByteCount.getAndAdd(response.getSerializedSize());
     if (exceedsShare(previousByteCount, 1)) {
       isOverflowed = true;
     }
     if (!isOverflowed) {
       submittedResponses.add(response);
-    }
-    if (isFlushScheduled.compareAndSet(false, true)) {
-      loop.execute(flushTask);
     }
   }
 

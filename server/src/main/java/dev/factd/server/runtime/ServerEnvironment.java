@@ -91,6 +91,11 @@ public final class ServerEnvironment implements Environment {
     transport.send(nodeId, selectLane(message), CHANNEL, message.toByteArray());
   }
 
+  @Override
+  public void setFlushInterval(long intervalNanos) {
+    transport.setFlushInterval(intervalNanos);
+  }
+
   private static Lane selectLane(PeerMessage message) {
     if (message.hasSync()) {
       return Lane.BARRIER;
