@@ -20,21 +20,34 @@ import java.util.concurrent.TimeUnit;
 final class EvidenceFeed {
   private static final int MAX_RETAINED_COUNT = 4096;
   private static final long MAX_RETAINED_BYTES = 32 << 20;
-  private static final long MAX_MESSAGE_BYTES = 4 << 20;
+  private static final long MAX_MESSAGE_BYTES = 1 << 20;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
+
+  // The resend timeout grows with the bytes in flight, and doubles with each resend.
   private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long RESEND_NANOS_PER_BYTE = 200;
+  private static final int MAX_RESEND_SHIFT = 4;
+
+  // Only the leader sends a large entry at once. Otherwise a node gets a copy from every peer.
+  private static final int LARGE_ENTRY_BYTES = 16 << 10;
+  private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Applies a stable entry to the root state. */
   interface Applier {
     void applyStableEntry(long revision, RootEntry entry);
   }
 
-  private record Link(long previousRevision, FeedEntry entry, RootEntry decoded) {}
+  private record Link(
+      long previousRevision, FeedEntry entry, RootEntry decoded, long receivedNanos) {}
 
   private static final class Peer {
     // A voter that restarts answers no barrier before it has caught up, so this never decreases.
     long receivedRevision;
     long sentRevision;
-    long sentNanos;
+
+    // When the peer last acknowledged an entry, or the oldest unacknowledged one was sent.
+    long progressNanos;
+    int resendCount;
   }
 
   private final int nodeId;
@@ -96,7 +109,9 @@ final class EvidenceFeed {
     }
     Link link;
     try {
-      link = new Link(receivedRevision, entry, RootEntry.parseFrom(entry.getPayload()));
+      link =
+          new Link(
+              receivedRevision, entry, RootEntry.parseFrom(entry.getPayload()), loop.getNanoTime());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
     }
@@ -126,7 +141,11 @@ final class EvidenceFeed {
 
   void receiveSync(int senderId, Sync sync) {
     Peer peer = getPeer(senderId);
-    peer.receivedRevision = Math.max(peer.receivedRevision, sync.getReceivedRevision());
+    if (sync.getReceivedRevision() > peer.receivedRevision) {
+      peer.receivedRevision = sync.getReceivedRevision();
+      peer.progressNanos = loop.getNanoTime();
+      peer.resendCount = 0;
+    }
     learnStableRevision(sync.getStableRevision());
     if (sync.getBaseRevision() <= receivedRevision) {
       sync.getEntriesList().forEach(this::receiveEntry);
@@ -134,36 +153,51 @@ final class EvidenceFeed {
   }
 
   /** Fills in this node's progress, and the entries that the peer lacks. */
-  void fillSync(int peerId, Sync.Builder sync) {
+  void fillSync(int peerId, Sync.Builder sync, boolean isLeader) {
     sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
     Peer peer = getPeer(peerId);
-    if (peer.receivedRevision >= receivedRevision) {
-      return;
-    }
-    long now = loop.getNanoTime();
-    boolean isAwaitingAcknowledgement =
-        peer.sentRevision > peer.receivedRevision && now - peer.sentNanos < RESEND_NANOS;
-    long base = isAwaitingAcknowledgement ? peer.sentRevision : peer.receivedRevision;
-    if (retained.isEmpty() || retained.getFirst().previousRevision() > base) {
+    if (peer.receivedRevision >= receivedRevision
+        || retained.isEmpty()
+        || retained.getFirst().previousRevision() > peer.receivedRevision) {
       return; // The peer's own replica must supply older entries.
     }
-    ArrayDeque<FeedEntry> missing = new ArrayDeque<>();
+    ArrayDeque<Link> missing = new ArrayDeque<>();
+    long unacknowledgedBytes = 0;
     for (Iterator<Link> links = retained.descendingIterator(); links.hasNext(); ) {
-      FeedEntry entry = links.next().entry();
-      if (entry.getRevision() <= base) {
+      Link link = links.next();
+      if (link.entry().getRevision() <= peer.receivedRevision) {
         break;
       }
-      missing.addFirst(entry);
+      missing.addFirst(link);
+      if (link.entry().getRevision() <= peer.sentRevision) {
+        unacknowledgedBytes += link.entry().getPayload().size();
+      }
     }
-    sync.setBaseRevision(base);
+    long now = loop.getNanoTime();
+    long timeoutNanos =
+        (RESEND_NANOS + unacknowledgedBytes * RESEND_NANOS_PER_BYTE) << peer.resendCount;
+    if (peer.sentRevision <= peer.receivedRevision || now - peer.progressNanos >= timeoutNanos) {
+      if (peer.sentRevision > peer.receivedRevision) {
+        peer.resendCount = Math.min(peer.resendCount + 1, MAX_RESEND_SHIFT);
+      }
+      peer.sentRevision = peer.receivedRevision;
+      peer.progressNanos = now;
+    } else if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+      return;
+    }
+    missing.removeIf(link -> link.entry().getRevision() <= peer.sentRevision);
+    sync.setBaseRevision(peer.sentRevision);
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
-      FeedEntry entry = missing.remove();
-      sync.addEntries(entry);
-      bytes += entry.getPayload().size();
-      peer.sentRevision = entry.getRevision();
-    }
-    if (!isAwaitingAcknowledgement) {
-      peer.sentNanos = now;
+      Link link = missing.remove();
+      int entryBytes = link.entry().getPayload().size();
+      if (!isLeader
+          && entryBytes >= LARGE_ENTRY_BYTES
+          && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS) {
+        break;
+      }
+      sync.addEntries(link.entry());
+      bytes += entryBytes;
+      peer.sentRevision = link.entry().getRevision();
     }
   }
 
