@@ -107,7 +107,8 @@ final class WatchServer {
         update.setStatus(InputStatus.INPUT_STATUS_PENDING);
       } else if (record == null) {
         update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
-      } else if (leader.store.isCurrent(record)) {
+      } else if (leader.store.findCurrent(hash, registration.key) != null) {
+        // Not isCurrent: this leader may be deposed, and lack a sweep whose tombstones are dropped.
         attachRecord(record, update, draft);
         registration.shards.remove(shard);
       } else {
