@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NoticeConsumer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NoticeConsumer.class);
-  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
 

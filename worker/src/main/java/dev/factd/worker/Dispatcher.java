@@ -40,7 +40,7 @@ final class Dispatcher {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   // The bounds of the time between two flushes of results for which no lookup waits.
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A lease that waits longer for a slot is released, so that another worker can run it. */

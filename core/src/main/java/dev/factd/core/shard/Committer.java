@@ -32,6 +32,7 @@ final class Committer {
 
   // In flush intervals. No repair waits for an outcome, so it can travel with the next lease.
   private static final int OUTCOME_DELAY_FACTOR = 10;
+  private static final long MIN_DELAY_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ShardLeader leader;
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
@@ -74,7 +75,8 @@ final class Committer {
         () ->
             session.sink.sendDeferrableResponse(
                 WorkResponse.newBuilder().addOutcomes(outcomes).build(),
-                OUTCOME_DELAY_FACTOR * leader.getFlushIntervalNanos()),
+                OUTCOME_DELAY_FACTOR
+                    * Math.max(MIN_DELAY_UNIT_NANOS, leader.getFlushIntervalNanos())),
         () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
   }
 

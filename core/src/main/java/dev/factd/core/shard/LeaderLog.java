@@ -22,7 +22,7 @@ final class LeaderLog {
 
   // An entry costs three fsyncs and a dozen thread wake-ups, as much as about fifty commits. So
   // entries for which nobody waits keep this distance. See journal/batching.md.
-  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 
@@ -92,7 +92,7 @@ final class LeaderLog {
     }
     openBatch.hashes.add(hash);
     pendingWrites.put(hash, new PendingWrite(record, openBatch));
-    if (leader.lookups.hasWaiters(hash) || leader.watchers.hasWatchers(hash)) {
+    if (leader.lookups.hasWaiters(hash) || leader.watchers.isAwaited(hash)) {
       expediteEntry();
     }
   }

@@ -42,6 +42,10 @@ final class RepairQueue {
     return lane;
   }
 
+  boolean hasAwaitedTasks() {
+    return !awaited.isEmpty();
+  }
+
   boolean isEmpty() {
     return rotation.isEmpty() && awaited.isEmpty() && recentlyRead.isEmpty() && demanded.isEmpty();
   }

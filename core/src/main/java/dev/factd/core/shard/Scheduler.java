@@ -24,6 +24,7 @@ final class Scheduler {
 
   // Bounds the tasks that start to wait, so that a storm does not watch all its inputs at once.
   private long waitBudget = MIN_WAITS_PER_TICK;
+  private boolean mayRequest = true;
   private boolean isRequested;
   private boolean isContinuationQueued;
 
@@ -34,13 +35,17 @@ final class Scheduler {
   void tick() {
     long limit = Math.max(MIN_WAITING_LIMIT, 4 * leader.workers.getTotalCapacity());
     waitBudget = Math.max(MIN_WAITS_PER_TICK, limit - leader.tasks.getHintWaitCount());
+    mayRequest = true;
     requestGrants();
   }
 
   /** Starts tasks after a barrier and a leadership check. */
   void requestGrants() {
-    if (!isRequested && !leader.queue.isEmpty()) {
+    // Without a waiting lookup, the next tick or the next results are soon enough.
+    if (!isRequested
+        && (leader.queue.hasAwaitedTasks() || (mayRequest && !leader.queue.isEmpty()))) {
       isRequested = true;
+      mayRequest = false;
       leader.replica.runAsConfirmedLeader(
           _ -> {
             isRequested = false;

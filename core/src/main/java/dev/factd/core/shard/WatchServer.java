@@ -67,8 +67,10 @@ final class WatchServer {
     }
   }
 
-  boolean hasWatchers(long hash) {
-    return registrations.containsKey(hash);
+  /** Whether a lookup waits for a dependent of the fact. */
+  boolean isAwaited(long hash) {
+    Registration registration = registrations.get(hash);
+    return registration != null && registration.priority == Task.AWAITED;
   }
 
   void onRevision() {
@@ -103,7 +105,9 @@ final class WatchServer {
           leader.mail.openDraft(shard, record == null ? 0 : record.getBytes().length);
       WatchUpdate.Builder update = WatchUpdate.newBuilder().setHash(hash);
       if (leader.log.isPending(hash)) {
-        leader.log.expedite(hash);
+        if (registration.priority == Task.AWAITED) {
+          leader.log.expedite(hash);
+        }
         update.setStatus(InputStatus.INPUT_STATUS_PENDING);
       } else if (record == null) {
         update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
