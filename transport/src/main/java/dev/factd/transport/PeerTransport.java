@@ -47,7 +47,7 @@ public final class PeerTransport implements Closeable {
    * @param barrierLoop an NIO loop, which the caller shuts down after {@link #close}
    */
   public PeerTransport(TransportConfig config, EventLoop barrierLoop) {
-    int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     context =
         new TransportContext(
             config,

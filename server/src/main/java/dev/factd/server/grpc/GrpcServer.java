@@ -33,7 +33,7 @@ public final class GrpcServer implements Closeable {
 
   private final EventLoopGroup ioLoops =
       new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
           new DefaultThreadFactory("client-io"),
           NioIoHandler.newFactory());
   private final InetSocketAddress address;
