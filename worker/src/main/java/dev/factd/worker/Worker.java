@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +46,8 @@ public final class Worker implements AutoCloseable {
     dispatcher =
         new Dispatcher(cluster, builder.hello.build(), builder.slotCount, queue, builder.listener);
     for (int index = 0; index < builder.slotCount; index++) {
-      Thread thread = new Thread(this::runSlot, "factd-slot-" + index);
-      thread.setDaemon(false);
+      Thread thread = builder.threadFactory.newThread(this::runSlot);
+      thread.setName("factd-slot-" + index);
       slotThreads.add(thread);
     }
   }
@@ -107,6 +109,7 @@ public final class Worker implements AutoCloseable {
         WorkerHello.newBuilder().setWorkerName("worker-" + ProcessHandle.current().pid());
     private final List<FactFunction> functions = new ArrayList<>();
     private int slotCount = Runtime.getRuntime().availableProcessors();
+    private ThreadFactory threadFactory = Executors.defaultThreadFactory();
     private Duration shutdownTimeout = Duration.ofSeconds(30);
     private @Nullable Consumer<Attempt> listener;
 
@@ -128,6 +131,15 @@ public final class Worker implements AutoCloseable {
           MAX_SLOT_COUNT,
           slotCount);
       this.slotCount = slotCount;
+      return this;
+    }
+
+    /**
+     * Creates the slots' threads. Virtual threads suit hundreds of slots that mostly wait. Unlike
+     * the default threads, they do not keep the JVM running.
+     */
+    public Builder threadFactory(ThreadFactory threadFactory) {
+      this.threadFactory = requireNonNull(threadFactory, "threadFactory");
       return this;
     }
 

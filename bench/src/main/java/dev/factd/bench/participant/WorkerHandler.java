@@ -105,6 +105,7 @@ final class WorkerHandler implements RoleHandler {
         Worker.builder(context.clientOptions())
             .name("bench-worker-" + context.getIndex())
             .slots(pool.computeSlotsPerProcess())
+            .threadFactory(Thread.ofVirtual().factory())
             .leaseDuration(Duration.ofMillis(pool.leaseMillis()))
             .listener(this::recordAttempt);
     for (FactFunctionModel function : graph.getFunctions()) {
