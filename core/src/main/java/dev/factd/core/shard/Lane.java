@@ -31,6 +31,7 @@ final class Lane {
   int runningCount;
 
   boolean isInRotation;
+  long turnCount;
 
   /** The cause changed again before its repairs were done. */
   boolean isChurning;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RepairQueue {
   // One task in this many comes from the lanes even if tasks with a priority are queued.
   private static final int RESERVED_INTERVAL = 8;
+  private static final int CHURN_TURN_INTERVAL = 3;
   private static final int MAX_REPORTED_CAUSES = 128;
 
   // The cause that changed last comes first.
@@ -86,8 +87,16 @@ final class RepairQueue {
 
   // Under churn, the reserved turns go depth first, or the deepest facts might never be reached.
   private @Nullable Task pollLanes(boolean isReserved, long now) {
-    for (int remaining = rotation.size(); remaining > 0; remaining--) {
+    int laneCount = rotation.size();
+    boolean hasYielded = false;
+    for (int turn = 0; turn < (hasYielded ? 2 : 1) * laneCount && !rotation.isEmpty(); turn++) {
       Lane lane = rotation.remove();
+      // Most repairs under churn are stale again soon, so such a lane yields most of its turns.
+      if (lane.isChurning && turn < laneCount && ++lane.turnCount % CHURN_TURN_INTERVAL != 0) {
+        hasYielded = true;
+        rotation.add(lane);
+        continue;
+      }
       // A deeper task would only wait for inputs that are not yet queued.
       boolean mustWait = fillingCauses.contains(lane.cause) && !lane.hasTaskAtLowestDepth();
       Task task = mustWait ? null : lane.pollTask(isReserved && lane.isChurning, Task.NORMAL, now);

@@ -72,8 +72,7 @@ public final class ServerOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description =
-          "The shard count of a new cluster. Default: 4 for each node, or 3 with 5 replicas.")
+      description = "The shard count of a new cluster. Default: 2 for each node.")
   @Nullable Integer shardCount;
 
   @Option(
