@@ -1,0 +1,48 @@
+# Independent review
+
+A reviewer who wrote none of the code read `core`, `consensus`, `raft`, `transport` and the gRPC server, looking for what
+the single-threaded simulation cannot see: data races, memory without a bound, and input that stops a node.
+
+## Bugs found
+
+All were found by reading.
+
+| Bug | Evidence | Fix |
+| --- | --- | --- |
+| One shard entry deleted a subscription and created it again. The leader kept the old feed, which pointed before the trimmed outbox, and its node stopped. | `SubscriptionTest` failed with "the outbox lacks version 1". | A feed behind its subscription's cursor is replaced. |
+| One write could merge 64 MiB of held writes into one root entry. The transport drops a message above 64 MiB, so that entry could never commit. | `WriteCoalescerTest` built an entry of 73,403,012 bytes. | At most 32 MiB are held. |
+| A waiting lookup is sent again every second, and the shard leader kept every copy: up to 300 for each lookup, in a list with quadratic expiry. Answered calls stayed until their deadline. | `LeaderAnswerTest` counts the waiters. | A copy replaces the last, and an answer frees the call. |
+| A waiting key kept its whole request, of which admission counted only that key. | Reading. | Only the forwarded keys are kept. |
+| Failure messages did not count toward the size of a reply, which could pass 64 MiB. | Reading. | The encoded size counts. |
+| The node loop could apply a delete during a define. The define removed the old fact and created a new one with an older revision, which the same delete then removed too. | Reading; it needs two threads. | The new fact takes the delete's revision. |
+| SOFAJRaft replaces the handler of SIGUSR2, with which the JVM samples threads, and has no switch for that. | JFR recorded no samples, and now does. | The launchers set `_JAVA_SR_SIGNUM`. |
+
+No other race was found in the tables, their snapshots, the segment cache or the order of reads around a sweep.
+
+## Known gaps that were judged
+
+| Gap | Verdict |
+| --- | --- |
+| Voters with empty disks found a second log. | It could give wrong answers: learners would go on serving the old state at a higher revision. Founding now needs an empty log on every founding node, so a new cluster starts only once all of them run. If every founding node is empty, nothing tells that from a new cluster; `--address` prevents it. A single voter still trusts its disk. |
+| A compare-and-set on a shared revision overwrites the other write unseen. | A lost update. The response now has `is_overwritten`, also for a retry. Two revisions for one group were rejected: the second may not commit. A client that ignores the flag still has the problem. |
+| A damaged snapshot on a leader blocks downloads. | No wrong answer, but the group stayed one replica short. Stopping the leader was rejected: its restart discards its log while another replica is empty. It now writes a new snapshot from memory. |
+| Unread responses are bounded for each stream only. | It could exhaust the heap, and lose nothing. Streams now share a budget. |
+
+## Changed fault tests
+
+| Change | Verdict |
+| --- | --- |
+| Checker: an overtaken write may be acknowledged with a later revision (149ccee). | As strict. It is excused only if it was still open when the later write was acknowledged, and it leaves the timeline, so any read, input or final state that shows it is a violation. |
+| Checker: lease expiry is checked for commits sent after the pause ended (7506b23). | As strict. The end is stamped before SIGCONT, so every commit stamped after the worker resumes is covered. A stamp inside the pause predates the stop, and proves nothing. |
+| Simulation: P5 for a write needs a node that receives nothing. | Weaker: a node that could not send might have acknowledged a write that only it had received. That is now checked. |
+| Simulation: both kinds of traffic must be dropped. | Right. A first tightening ignored the Raft channel, and seed 248 showed why that is wrong: the root leader replicated to a majority, which reported back. |
+| Simulation: a minority must hold in every recent voter set. | As strict. The list starts with the set that was newest when the request arrived, so a node cannot rely on an older one. |
+| Simulated Raft: joint consensus (seed 1842). | A correction of the model. SOFAJRaft's `NodeImpl` enters the joint stage for any change of voters (`nchanges > 0`). |
+| Benchmark and `factd verify`: no P5 check during a membership change. | Weaker. A side too small for a majority of any voter set is now checked, and partitions extend to a new node before it joins. The other side is still unchecked meanwhile. One run with 3 partitions and 3 changes had no violation. |
+| Simulation: P6 failed on a removed node (seeds 267 and 372). | The probe was wrong: it looked for a root replica that the node had destroyed. It now asks the replica that this run opened. |
+
+## Left
+
+- Unary gRPC responses, of up to 64 MiB each, have no common bound. Neither have subscriptions, hold policies and function names.
+- An `explain` or an input's closure above 64 MiB is dropped between nodes, and ends as a timeout or a stale fact.
+- A replaced off-heap table is freed only when the garbage collector finds its owner, and off-heap use triggers no collection.
