@@ -32,7 +32,7 @@ No other race was found in the tables, their snapshots, the segment cache or the
 
 | Change | Verdict |
 | --- | --- |
-| Checker: an overtaken write may be acknowledged with a later revision (149ccee). | As strict. It is excused only if it was still open when the later write was acknowledged, and it leaves the timeline, so any read, input or final state that shows it is a violation. |
+| Checker: an overtaken write may be acknowledged with a later revision (149ccee). | As strict. It is excused only if it was unacknowledged when the later write was sent, and it leaves the timeline, so any read, input or final state that shows it is a violation. |
 | Checker: lease expiry is checked for commits sent after the pause ended (7506b23). | As strict. The end is stamped before SIGCONT, so every commit stamped after the worker resumes is covered. A stamp inside the pause predates the stop, and proves nothing. |
 | Simulation: P5 for a write needs a node that receives nothing. | Weaker: a node that could not send might have acknowledged a write that only it had received. That is now checked. |
 | Simulation: both kinds of traffic must be dropped. | Right. A first tightening ignored the Raft channel, and seed 248 showed why that is wrong: the root leader replicated to a majority, which reported back. |

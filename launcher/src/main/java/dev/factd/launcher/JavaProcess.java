@@ -10,9 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -53,7 +51,6 @@ public final class JavaProcess implements AutoCloseable {
     private final Path logFile;
     private final List<String> arguments = new ArrayList<>();
     private final List<String> jvmOptions = new ArrayList<>();
-    private final Map<String, String> environment = new HashMap<>();
     private JvmProfile profile = JvmProfile.CLIENT;
     private boolean isDetached;
 
@@ -74,11 +71,6 @@ public final class JavaProcess implements AutoCloseable {
     /** These follow the options of the profile, and so override them. */
     public Builder addJvmOptions(List<String> values) {
       jvmOptions.addAll(values);
-      return this;
-    }
-
-    public Builder putEnvironment(String name, String value) {
-      environment.put(name, value);
       return this;
     }
 
@@ -116,7 +108,6 @@ public final class JavaProcess implements AutoCloseable {
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
       // SOFAJRaft takes over SIGUSR2, with which the JVM samples threads for JFR. 26 is SIGVTALRM.
       builder.environment().putIfAbsent("_JAVA_SR_SIGNUM", "26");
-      builder.environment().putAll(environment);
       Process process = builder.start();
       if (!isDetached) {
         ATTACHED_PROCESSES.add(process);

@@ -289,15 +289,6 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Ends all partitions, delays and full disks. */
-  public void heal() throws IOException {
-    healPartitions();
-    for (LocalNode node : nodes) {
-      node.setDelayMillis(0);
-      node.setDiskFull(false);
-    }
-  }
-
   /** Kills every node. The files stay. */
   @Override
   public void close() throws IOException {
