@@ -213,6 +213,18 @@
           <version>3.5.6</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- Bounds what the timeout of a test method does not: properties and static initializers. -->
+            <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+            <properties>
+              <!-- A separate thread also ends a wait that ignores interrupts, such as join(). -->
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default=10m
+                junit.jupiter.execution.timeout.thread.mode.default=SEPARATE_THREAD
+                junit.jupiter.execution.timeout.threaddump.enabled=true
+                jqwik.database=
+                jqwik.reporting.onlyfailures=true
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>
