@@ -28,7 +28,7 @@ final class EvidenceFeed {
   private static final long RESEND_NANOS_PER_BYTE = 200;
   private static final int MAX_RESEND_SHIFT = 4;
 
-  // Only the leader sends a large entry at once. Otherwise a node gets a copy from every peer.
+  // Only an idle leader sends a large entry at once, or a node would get a copy from every peer.
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
   private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -153,7 +153,7 @@ final class EvidenceFeed {
   }
 
   /** Fills in this node's progress, and the entries that the peer lacks. */
-  void fillSync(int peerId, Sync.Builder sync, boolean isLeader) {
+  void fillSync(int peerId, Sync.Builder sync, boolean isIdleLeader) {
     sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
     Peer peer = getPeer(peerId);
     if (peer.receivedRevision >= receivedRevision
@@ -190,7 +190,7 @@ final class EvidenceFeed {
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
       Link link = missing.remove();
       int entryBytes = link.entry().getPayload().size();
-      if (!isLeader
+      if (!isIdleLeader
           && entryBytes >= LARGE_ENTRY_BYTES
           && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS) {
         break;

@@ -59,6 +59,11 @@ final class RootLeader {
     isStopped = true;
   }
 
+  /** Whether a further entry will soon tell the replicas that the earlier ones are committed. */
+  boolean hasBacklog() {
+    return entriesInFlight > 0 || entryBytes > 0;
+  }
+
   void onEntryCommitted(int payloadBytes) {
     entriesInFlight--;
     bytesInFlight -= payloadBytes;

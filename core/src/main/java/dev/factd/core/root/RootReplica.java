@@ -224,7 +224,7 @@ public final class RootReplica implements StateMachine {
   }
 
   private void sendSync(int peerId, Sync.Builder sync) {
-    feed.fillSync(peerId, sync, leader != null);
+    feed.fillSync(peerId, sync, leader != null && !leader.hasBacklog());
     sender.accept(peerId, PeerMessage.newBuilder().setSync(sync).build());
   }
 
