@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputResolver {
   static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  // A new leader gets the watches at once, so a late answer mostly means an overloaded leader.
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ShardLeader leader;
 
@@ -190,7 +193,7 @@ final class InputResolver {
 
   /** Drops unused watches, repeats unanswered ones, and keeps the others registered. */
   void tick(long now) {
-    if (now - checkedNanos < RESEND_NANOS) {
+    if (now - checkedNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
     checkedNanos = now;
