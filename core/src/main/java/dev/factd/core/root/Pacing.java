@@ -22,10 +22,15 @@ public final class Pacing {
   private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  // All copies of the root entries in flight. More would queue heartbeats behind them.
+  private static final long MAX_ROOT_EGRESS_BYTES = 8 << 20;
+
+  private volatile long rootWindowBytes = MAX_ROOT_EGRESS_BYTES;
   private volatile long roundIntervalNanos;
   private volatile long roundTripNanos;
 
   void setNodeCount(int nodeCount) {
+    rootWindowBytes = MAX_ROOT_EGRESS_BYTES / Math.max(1, nodeCount - 1);
     roundIntervalNanos = Math.max(0, nodeCount - MAX_UNPACED_NODE_COUNT) * ROUND_NANOS_PER_NODE;
   }
 
@@ -44,6 +49,11 @@ public final class Pacing {
   /** Returns when a round may start although the previous one still lacks its majority. */
   long getOverlapNanos() {
     return Math.max(MIN_OVERLAP_NANOS, getBatchNanos());
+  }
+
+  /** Returns the size of the uncommitted root entries at which further writes wait. */
+  long getRootWindowBytes() {
+    return rootWindowBytes;
   }
 
   /** Returns the least time between two root entries of writes. */

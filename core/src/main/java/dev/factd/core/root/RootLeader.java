@@ -6,11 +6,11 @@ import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /** Batches writes into root entries. Lives for one term, on the node loop. */
 final class RootLeader {
-  private static final long MAX_ENTRY_BYTES = 4 << 20;
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
@@ -22,8 +22,10 @@ final class RootLeader {
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
-  private final RootEntry.Builder entry = RootEntry.newBuilder();
-  private long entryBytes;
+
+  // The writes of one element must share a revision.
+  private final ArrayDeque<List<LoggedWrite>> unsentGroups = new ArrayDeque<>();
+  private long unsentBytes;
   private long bytesInFlight;
   private int entriesInFlight;
   private long flushedNanos;
@@ -41,7 +43,7 @@ final class RootLeader {
 
   /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
   void submitWrite(WriteRequest request) {
-    if (bytesInFlight < MAX_QUEUED_BYTES
+    if (unsentBytes < MAX_QUEUED_BYTES
         && queuedIdentities.add(WriteHistory.identify(request.getId()))) {
       coalescer.submitWrite(request);
     }
@@ -61,7 +63,7 @@ final class RootLeader {
 
   /** Whether a further entry will soon tell the replicas that the earlier ones are committed. */
   boolean hasBacklog() {
-    return entriesInFlight > 0 || entryBytes > 0;
+    return entriesInFlight > 0 || !unsentGroups.isEmpty();
   }
 
   void onEntryCommitted(int payloadBytes) {
@@ -75,19 +77,24 @@ final class RootLeader {
   }
 
   private void addWrites(List<LoggedWrite> writes) {
+    unsentGroups.add(writes);
+    unsentBytes += countBytes(writes);
+    queueFlush();
+  }
+
+  private static long countBytes(List<LoggedWrite> writes) {
+    long byteCount = 0;
     for (LoggedWrite write : writes) {
-      entry.addWrites(write);
-      entryBytes += write.getSerializedSize();
+      byteCount += write.getSerializedSize();
     }
-    if (entryBytes >= MAX_ENTRY_BYTES) {
-      flushEntry();
-    } else {
-      queueFlush();
-    }
+    return byteCount;
   }
 
   private void queueFlush() {
-    if (!isFlushQueued && entryBytes > 0 && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+    if (!isFlushQueued
+        && !unsentGroups.isEmpty()
+        && entriesInFlight < MAX_ENTRIES_IN_FLIGHT
+        && bytesInFlight < pacing.getRootWindowBytes()) {
       isFlushQueued = true;
       Runnable flush =
           () -> {
@@ -104,11 +111,19 @@ final class RootLeader {
   }
 
   private void flushEntry() {
-    if (entryBytes > 0 && !isStopped) {
-      flushedNanos = loop.getNanoTime();
-      appendEntry(entry.build());
-      entry.clear();
-      entryBytes = 0;
+    if (isStopped) {
+      return;
     }
+    RootEntry.Builder entry = RootEntry.newBuilder();
+    long entryBytes = 0;
+    while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
+      List<LoggedWrite> writes = unsentGroups.remove();
+      entry.addAllWrites(writes);
+      entryBytes += countBytes(writes);
+    }
+    unsentBytes -= entryBytes;
+    flushedNanos = loop.getNanoTime();
+    appendEntry(entry.build());
+    queueFlush();
   }
 }
