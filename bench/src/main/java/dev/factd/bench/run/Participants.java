@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,8 +37,9 @@ public final class Participants implements AutoCloseable {
   private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
   private static final int CORES_PER_PEAK_GENERATOR = 8;
 
-  /** A larger pool takes turns, or the announcements would saturate the coordinator's link. */
-  private static final int WORKERS_PER_ANNOUNCEMENT = 8;
+  // Hints for every participant of a large run would saturate the coordinator's link.
+  private static final int WORKERS_PER_REVISION = 8;
+  private static final int GENERATORS_PER_NOTICE = 2;
 
   /** One participant, across restarts. */
   private static final class Member {
@@ -173,12 +175,8 @@ public final class Participants implements AutoCloseable {
   void announceRevision(long revision) {
     if (!isLocal() && announcedRevision.getAndAccumulate(revision, Math::max) < revision) {
       Message hint = new Message.KnownRevision(revision);
-      offerHints(Role.LOAD, hint);
-      int groupCount = Math.ceilDiv(getCount(Role.WORKER), WORKERS_PER_ANNOUNCEMENT);
-      findMembers(Role.WORKER)
-          .filter(member -> member.index % groupCount == revision % groupCount)
-          .flatMap(member -> Stream.ofNullable(member.link))
-          .forEach(link -> link.offerHint(hint));
+      offerHints(Role.LOAD, hint, Integer.MAX_VALUE);
+      offerHints(Role.WORKER, hint, WORKERS_PER_REVISION);
     }
   }
 
@@ -264,8 +262,12 @@ public final class Participants implements AutoCloseable {
     return sum;
   }
 
-  private void offerHints(Role role, Message hint) {
+  /** Offers the hint to a random group of at most {@code maxReceiverCount} participants. */
+  private void offerHints(Role role, Message hint, int maxReceiverCount) {
+    int groupCount = Math.max(1, Math.ceilDiv(getCount(role), maxReceiverCount));
+    int group = ThreadLocalRandom.current().nextInt(groupCount);
     findMembers(role)
+        .filter(member -> member.index % groupCount == group)
         .flatMap(member -> Stream.ofNullable(member.link))
         .forEach(link -> link.offerHint(hint));
   }
@@ -328,7 +330,7 @@ public final class Participants implements AutoCloseable {
       try {
         if (link != null) {
           link.receiveMessages(
-              notices -> offerHints(Role.LOAD, notices),
+              notices -> offerHints(Role.LOAD, notices, GENERATORS_PER_NOTICE),
               cause -> run.printProgress("%s: refused: %s", member.getName(), cause));
         }
       } catch (IOException e) {
