@@ -1,0 +1,48 @@
+package dev.factd.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final Pacing pacing = new Pacing();
+
+  private void recordRoundTrips(int count, long sampleNanos) {
+    for (int index = 0; index < count; index++) {
+      pacing.recordRoundTrip(sampleNanos);
+    }
+  }
+
+  @Test
+  void smallClusterOnFastNetworkDelaysNothingEvenAfterPause() {
+    pacing.setNodeCount(6);
+    recordRoundTrips(200, MILLISECOND / 5);
+    pacing.recordRoundTrip(5_000 * MILLISECOND);
+
+    assertThat(pacing.getFlushIntervalNanos()).isZero();
+    assertThat(pacing.getRoundIntervalNanos()).isZero();
+    assertThat(pacing.getRootEntryIntervalNanos()).isZero();
+  }
+
+  @Test
+  void flushIntervalFollowsRoundTripUpToItsLimit() {
+    recordRoundTrips(200, 6 * MILLISECOND);
+    assertThat(pacing.getFlushIntervalNanos()).isBetween(3 * MILLISECOND, 4 * MILLISECOND);
+
+    recordRoundTrips(200, 500 * MILLISECOND);
+    assertThat(pacing.getFlushIntervalNanos()).isEqualTo(10 * MILLISECOND);
+
+    recordRoundTrips(200, MILLISECOND / 5);
+    assertThat(pacing.getFlushIntervalNanos()).isZero();
+  }
+
+  @Test
+  void largeClusterBoundsLoadOnRootVoters() {
+    pacing.setNodeCount(48);
+
+    assertThat(48 * 1_000 * MILLISECOND / pacing.getRoundIntervalNanos()).isLessThan(8_000);
+    assertThat(47 * pacing.getRootWindowBytes()).isLessThanOrEqualTo(8 << 20);
+  }
+}
