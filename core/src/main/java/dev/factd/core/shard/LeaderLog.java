@@ -20,7 +20,7 @@ final class LeaderLog {
   private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
-  // An entry costs three fsyncs and a dozen thread wake-ups, as much as about fifty commits. So
+  // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
   // entries for which nobody waits keep this distance. See journal/batching.md.
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
