@@ -35,7 +35,7 @@ After further small changes, and with a shorter run:
 
 They were not measured one by one on the idle machine. One run of the first alone, on a busy machine, was worse than
 without it (p99 341 against 300 ms), so it may contribute nothing to latency. The recovery time did not change: it
-was within 3% of the measured floor before and after.
+was within 5% of the measured floor before and after.
 
 The pacing costs latency where nobody waits: a background repair takes up to about 20 ms for each level, and a busy
 client's lookup up to 1 ms more.

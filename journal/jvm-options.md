@@ -11,7 +11,7 @@ first storm had a lookup p99 of 100 to 900 ms.
 | --- | --- |
 | ZGC, first version | No pauses. Its heap gets no huge pages unless `shmem_enabled` allows them. |
 | G1 with huge pages and a young generation of 512 MB | Pauses of 5 to 60 ms, more than once a second in a storm, and up to 845 ms while it copied the tasks of 2.4 million stale facts. The heap grew to 40 GB of address space. |
-| ZGC again, with the hash tables off the heap | Chosen. Server CPU was 553 s against G1's 530 s in neighbouring runs. |
+| ZGC again, with the hash tables off the heap | Chosen. Before that move, server CPU was 553 s against G1's 530 s in neighbouring runs. |
 
 Switching to G1 was a wrong guess: it did not lower the lookup p99. Off-heap memory gets huge pages through
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. A dependent load in 1 GB took 290 ns with them and 447 ns without.

@@ -19,7 +19,7 @@ sent cycle probes. In the profile, timers and watch messages took more than two 
 Three changes went in together: tasks that others wait for go ahead of all lanes; a lane that is still being filled
 starts only its lowest depth; and the number of waiting tasks is bounded. With the prefetch of
 [staleness-detection.md](staleness-detection.md) and another collector, the same run reached 216,000 a second, and
-the backlog of the write phase drained in about 12 s instead of 40.
+the backlog of the write phase drained in about 14 s instead of 45.
 
 **Visiting every lane on each tick** for the repair report took 12% of the shard threads under a backlog. A report
 now covers the 128 keys that changed last.
