@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long a call is retried; a lookup's wait time is added to it
  * @param isPinned use the only endpoint for every call, with no discovery and no failover
  * @param caFile PEM certificates that sign the nodes' certificates; null means plaintext
- * @param token the bearer token that every call carries
+ * @param token the bearer token that every call carries; surrounding whitespace is removed
  * @param maxPendingCount the limit of unfinished calls, for lookups, writes and other calls each
  */
 public record ClientOptions(
@@ -51,6 +52,13 @@ public record ClientOptions(
         "timeout must be between 1 ms and 1 day, got %s",
         timeout);
     checkArgument(maxPendingCount > 0, "maxPendingCount must be positive, got %s", maxPendingCount);
+    if (token != null) {
+      token = token.strip();
+      // gRPC drops a header with other characters, and logs its value.
+      checkArgument(
+          CharMatcher.inRange(' ', '~').matchesAllOf(token),
+          "token must be one line of printable ASCII characters");
+    }
   }
 
   public static ClientOptions of(List<String> endpoints) {

@@ -75,6 +75,19 @@ class FactdClientTest extends ClientTestBase {
   }
 
   @Test
+  void tokenIsStrippedOfSurroundingWhitespace() {
+    assertThat(cluster.getOptions(0).withToken("secret\r\n").token()).isEqualTo("secret");
+  }
+
+  @Test
+  void tokenWithControlCharacterIsRejectedWithoutItsValue() {
+    assertThatThrownBy(() -> cluster.getOptions(0).withToken("secret\nsecret"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("printable ASCII")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
   void invalidTokenFailsEveryKindOfCallPermanently() {
     cluster.requiredToken = "secret";
     ClientOptions options = cluster.getOptions(0).withToken("secret");

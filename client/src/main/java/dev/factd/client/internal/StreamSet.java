@@ -11,9 +11,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one stream open to every connected node. I/O thread only. */
 public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamSet.class);
+  private static final long CONNECT_WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Duration REOPEN_INTERVAL = Duration.ofMillis(100);
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -48,6 +52,7 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
       onClose();
     } else {
       cluster.addListener(this);
+      cluster.schedule(this::warnIfNeverConnected, CONNECT_WARNING_DELAY_NANOS);
     }
   }
 
@@ -104,6 +109,14 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
   public void onClose() {
     closure.complete(null);
     failureHandler.accept(Failures.createClosed());
+  }
+
+  private void warnIfNeverConnected() {
+    if (!isClosing && !cluster.hasTopology()) {
+      LOGGER.warn(
+          "Still connecting. Check the endpoints, and set caFile if and only if the nodes use TLS: {}",
+          cluster.createTimeout(null).getMessage());
+    }
   }
 
   private void completeClosureIfEmpty() {
