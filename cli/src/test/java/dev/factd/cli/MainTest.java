@@ -27,6 +27,7 @@ class MainTest {
           lookup a --wait 5                       | not a duration with a unit
           get a --endpoints 127.0.0.1             | must be host:port
           get a --token-file absent.token         | absent.token: no such file
+          get a --token-file .                    | FACTD_TOKEN_FILE must name a file
           get \uFFFD                              | not valid text
           import --dry-run absent.csv             | absent.csv: no such file
           import --dry-run prices.xlsx            | --format csv

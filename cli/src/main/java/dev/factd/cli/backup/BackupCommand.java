@@ -161,6 +161,8 @@ public final class BackupCommand {
                     node.getClientAddress(),
                     peerAddress.substring(peerAddress.lastIndexOf(':'))));
       }
+      text.append(
+          "\nA backup has no credentials or configuration. Add --security-directory and your other options.");
       Map<String, Object> object = toObject(result.backup());
       object.put("cluster_id", result.clusterId());
       object.put("base_version", Long.toString(result.baseVersion()));

@@ -50,7 +50,9 @@ final class StartCommand extends OutputCommand {
   @Option(names = "--secure", description = "Generate certificates and tokens, and require them.")
   private boolean isSecure;
 
-  @Parameters(paramLabel = "SERVER_FLAG", description = "After --, flags for 'factd server'.")
+  @Parameters(
+      paramLabel = "SERVER_FLAG",
+      description = "After --, flags for 'factd server', for this start only.")
   private List<String> serverArguments = new ArrayList<>();
 
   @Override
@@ -75,12 +77,16 @@ final class StartCommand extends OutputCommand {
         Started %s nodes, with data and logs in %s.
           gRPC  %s
           HTTP  %s
+          %s
         To point factd commands and workers at them: source %s"""
             .formatted(
                 settings.nodeCount(),
                 directory.getPath(),
                 String.join(",", cluster.getEndpoints()),
                 environment.get("FACTD_HTTP_URL"),
+                settings.isSecure()
+                    ? "TLS and tokens are required."
+                    : "No TLS or tokens: every local user has access. --secure requires them.",
                 directory.getEnvironmentFile()),
         () -> Map.of("endpoints", cluster.getEndpoints(), "environment", environment));
     return ExitStatus.OK;
@@ -90,7 +96,9 @@ final class StartCommand extends OutputCommand {
     int count = nodeCount == null ? DEFAULT_NODE_COUNT : nodeCount;
     int port = basePort == null ? DEFAULT_BASE_PORT : basePort;
     return new ClusterSettings(
-        count, port == 0 ? LocalCluster.findFreeBasePort(count) : port, isSecure);
+        count,
+        port == 0 ? LocalCluster.findFreeBasePort(count) : port,
+        isSecure || Files.isDirectory(directory.getCredentialsDirectory()));
   }
 
   private ClusterSettings checkRestart(ClusterSettings stored) throws IOException {

@@ -60,8 +60,23 @@ public final class ConnectionOptions {
       options = options.withTimeout(timeout);
     }
     if (caFile != null) {
-      options = options.withCaFile(caFile.toRealPath());
+      options =
+          options.withCaFile(checkNotDirectory("--ca-file or FACTD_CA_FILE", caFile).toRealPath());
     }
-    return tokenFile == null ? options : options.withToken(Files.readString(tokenFile).strip());
+    if (tokenFile != null) {
+      options =
+          options.withToken(
+              Files.readString(checkNotDirectory("--token-file or FACTD_TOKEN_FILE", tokenFile)));
+    }
+    return options;
+  }
+
+  /** An empty variable is the path of the working directory. */
+  private static Path checkNotDirectory(String optionName, Path path) {
+    if (Files.isDirectory(path)) {
+      throw CommandException.invalidInput(
+          "%s must name a file, got '%s'".formatted(optionName, path));
+    }
+    return path;
   }
 }
