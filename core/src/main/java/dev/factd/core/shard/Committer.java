@@ -179,7 +179,13 @@ final class Committer {
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */
   void recommit(Task task, FactRecord stored, Computation computation) {
-    if (writeCommit(task, stored, computation, stored.getValue(), leader.leases.takeCounter())) {
+    // No barrier has followed these reads, so another leader's commit may be ahead of the table.
+    // The commit would then claim a revision at which it was not current.
+    if (computation.getNewestRevision() > leader.evidence.getRevision()) {
+      leader.tasks.setState(task, Task.State.BACKOFF);
+      leader.tasks.setTimer(task, 0, () -> leader.tasks.wake(task));
+    } else if (writeCommit(
+        task, stored, computation, stored.getValue(), leader.leases.takeCounter())) {
       cutoffCount++;
       leader.tasks.remove(task);
     } else {

@@ -1,6 +1,7 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,17 @@ record Computation(
       refs.add(input.ref());
     }
     return refs;
+  }
+
+  /** Returns the first revision at which all inputs are known to exist. */
+  long getNewestRevision() {
+    long revision = 0;
+    for (ResolvedInput input : inputs) {
+      FactRecord fact = input.fact();
+      revision =
+          Math.max(revision, fact == null ? input.ref().getVersion() : fact.getValidatedRevision());
+    }
+    return revision;
   }
 
   int getDepth() {
