@@ -47,7 +47,7 @@ public final class Closure {
     return new ByteReader(bytes, hashesOffset + (entryCount + segmentCount) * Long.BYTES);
   }
 
-  /** An absent record has the version of its tombstone, or 0. */
+  /** An absent record has the version of its tombstone, or of the last dropped ones. */
   static long encodeVersion(long version, boolean isAbsent) {
     return version << 1 | (isAbsent ? 1 : 0);
   }

@@ -27,7 +27,7 @@ public final class InputRef {
     return of(input.getKindValue(), input.getKey().getBytes(StandardCharsets.UTF_8));
   }
 
-  /** An absent record has the version of its tombstone, or 0. */
+  /** An absent record has the version of its tombstone, or of the last dropped ones. */
   public InputRef withVersion(long version, boolean isAbsent) {
     return new InputRef(key, hash, version, isAbsent);
   }

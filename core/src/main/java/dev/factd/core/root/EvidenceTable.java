@@ -35,6 +35,14 @@ public final class EvidenceTable {
     return droppedThrough;
   }
 
+  /**
+   * Returns the version to record for a key that has no row; call it before reading the key. It is
+   * not 0, because a node that lags may still have a dropped row, and would find the reader stale.
+   */
+  public long getAbsentVersion() {
+    return droppedThrough;
+  }
+
   public long getNewestTombstoneRevision() {
     return rows.newestTombstoneRevision;
   }

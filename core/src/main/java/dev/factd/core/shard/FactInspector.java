@@ -104,7 +104,8 @@ final class FactInspector {
         evidence.add(VersionedKey.newBuilder().setKey(name).setVersion(publicVersion).build());
       }
       long currentVersion = row == null ? 0 : row.version();
-      boolean wasDropped = row == null && publicVersion > 0 && record.hasStaleMark();
+      boolean wasDropped =
+          kind == KeyHash.EVIDENCE && row == null && publicVersion > 0 && record.hasStaleMark();
       if (currentVersion > usedVersion || wasDropped) {
         response.addStaleCauses(
             StaleCause.newBuilder()

@@ -75,9 +75,10 @@ final class InputResolver {
   }
 
   private ResolvedInput readEvidence(InputRef input) {
+    long absentVersion = leader.evidence.getAbsentVersion();
     RootRecord row = leader.evidence.getRecord(input.getHash());
     if (row == null) {
-      return new ResolvedInput(input.withVersion(0, true), 0, ByteString.EMPTY, null);
+      return new ResolvedInput(input.withVersion(absentVersion, true), 0, ByteString.EMPTY, null);
     }
     // The row of another key with the same hash still has the version that closures compare.
     boolean isAbsent = row.isDeleted() || !row.key().equals(input.copyKey());

@@ -81,8 +81,9 @@ final class Scheduler {
 
   private void startTask(Task task, long now) {
     // Read before the definition, so that a redefinition in between makes the result stale.
-    long keyRevision = leader.evidence.getVersion(task.hash);
-    if (keyRevision != 0) {
+    long absentVersion = leader.evidence.getAbsentVersion();
+    long keyRevision = Math.max(absentVersion, leader.evidence.getVersion(task.hash));
+    if (keyRevision != absentVersion) {
       leader.definitions.absorbRootRow(task.hash);
     }
     if (task.state != Task.State.QUEUED) {
