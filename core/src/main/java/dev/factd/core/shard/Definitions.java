@@ -68,6 +68,11 @@ final class Definitions {
         && (record.getDefinitionRevision() >= row.valueVersion() || !record.hasKey(key))) {
       return;
     }
+    if (record == null && row.valueVersion() <= leader.store.getSweptRevision()) {
+      // The shard absorbed this row before its sweep, so a later delete removed the fact. This
+      // node's root replica lags, and may catch up from a snapshot without that tombstone.
+      return;
+    }
     if (!row.isDeleted()) {
       Definition definition = parseDefinition(row);
       writeDefinition(
