@@ -153,7 +153,8 @@ final class Scheduler {
     }
     long holdDownNanos =
         task.attempt != null && !task.attempt.requiredInputs.isEmpty()
-            ? leader.cycles.inheritFailure(task, task.attempt, failure, now)
+            ? leader.cycles.inheritFailure(
+                task, task.attempt, failure, required != null && !required.isStuck(), now)
             : 0;
     if (blockedCount == 0) {
       return inputs;

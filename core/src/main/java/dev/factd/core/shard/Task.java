@@ -38,6 +38,11 @@ final class Task {
 
     long holdDownEndNanos;
 
+    /** Whether {@code failure} comes from a cycle probe, and no required input reports it yet. */
+    boolean hasProbeFailure;
+
+    long probeFailureEndNanos;
+
     Attempt(Closure closure, LongSet requiredInputs) {
       this.closure = closure;
       this.requiredInputs = requiredInputs;
