@@ -41,6 +41,14 @@ Seed numbers refer to the commit at which each was found.
 After these fixes, seeds 200,001 to 220,000 (253,171 faults, 1,472,676 commits, 12,489,927 lookups) gave
 one failure, the last false alarm below.
 
+Later seed ranges found these:
+
+| Check | Symptom | Cause and fix |
+| --- | --- | --- |
+| `CLUSTER_CONVERGES`, seed 44120 | A deleted fact came back for good | A new shard leader's root replica still had the redefinition that preceded the delete, so the leader created the fact again. It never saw the tombstone, which had been dropped. A root row at or below the shard's swept revision now creates no fact. |
+| `CLUSTER_CONVERGES`, seed 22463 | A fact stayed FAILED after a delete had broken its cycle | A probe returned after the delete. The fact's required input never changed status, so nothing cleared the failure. A probe's failure now times out after 5 s, unless a required input reports a failure by then. |
+| `CLUSTER_CONVERGES`, seed 30241 | The facts of a cycle did not stay FAILED | The probe's origin had a hint on another fact of the cycle. That hint's failure woke it before its required input had failed, and it cleared its own failure. It now keeps the failure while its required input is pending, until that timeout. |
+
 ## False alarms
 
 - A node whose messages were all dropped acknowledged a write. A retry had gone through another node, and
