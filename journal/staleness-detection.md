@@ -37,6 +37,12 @@ index in the same pass.
   turn, and a shard thread leased an intermediate value with the final version. The history checker saw
   wrong VALID answers in three of its first four seeds. The simulation cannot, because it runs a task
   atomically. An entry is now staged, and only a key's last row reaches the table.
+- **Early cutoff ran ahead of the table.** It used an input from a leader whose evidence table was newer, so its notice
+  named a revision at which the commit was not current. The recommit now waits for the table. Two of the first 100,000
+  simulation seeds found it (33463, 86331).
+- **Version 0 for a dropped tombstone.** A new leader that lagged still had the dropped row, found the fact stale and
+  remembered that, so the fact got a second commit for the same versions. An absent key is now recorded with the revision
+  of the last drop. Five of those seeds found it (27119, 30413, 65972, 75167, 76364).
 - **A deposed leader answered a watch** from a store that lacked a sweep. See [scale.md](scale.md).
 
 ## Cache misses
