@@ -66,13 +66,15 @@ public final class ExportCommand extends ClientCommand {
     return ExitStatus.OK;
   }
 
-  /** A failed export leaves an existing regular file unchanged. */
+  /** A failed export leaves an existing regular file unchanged. The new file has mode 600. */
   private long exportToFile(FactdClient client, Path file) throws IOException {
     Path target = Files.isRegularFile(file) ? file.toRealPath() : file;
     if (Files.exists(target) && !Files.isRegularFile(target)) {
       return writeFile(client, target);
     }
-    Path partialFile = target.resolveSibling(target.getFileName() + ".partial");
+    Path partialFile =
+        Files.createTempFile(
+            target.toAbsolutePath().getParent(), target.getFileName() + ".", ".partial");
     try {
       long recordCount = writeFile(client, partialFile);
       Files.move(partialFile, target, ATOMIC_MOVE);

@@ -10,6 +10,7 @@ import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +176,8 @@ class CommandsTest {
     assertThat(runOk("get i/0").output()).isEqualTo(firstRecord);
 
     runOk("export evidence --prefix i/ --output " + file);
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(Files.readAllLines(file).stream().sorted().toList())
         .isEqualTo(lines.stream().sorted().toList());
   }
