@@ -74,3 +74,16 @@ new subscriber for the rest of the cluster's life, so the operator lists such na
 
 A leader checked its consumers once, and ignored a failed leadership check, which could have left a consumer with neither
 notices nor an error. It now repeats the check.
+
+## Figures
+
+Three nodes with 12 shards, 1,000,000 facts and 200,000 evidence records, on 16 cores of an AMD EPYC that other jobs were
+loading. Times are the wall time of the command, in three runs. The backup has 80 to 85 MB.
+
+| Measurement | Result |
+| --- | --- |
+| `create` | 4.7 to 5.5 s; 14 to 18 s during continuous storms |
+| `verify` | 4.1 to 4.5 s |
+| `restore`, three replicas | 8.2 to 8.9 s |
+| Lookups at 2,000 a second during `create` | p99 3.6 to 6.6 ms, maximum 20 ms |
+| The same between those backups | p99 1.7 to 4.5 ms, maximum 12 ms |

@@ -16,7 +16,7 @@ read could race with its own earlier write. So a first pass rejects duplicate ke
 means that a file with a bad row writes nothing.
 
 **Figures** (3 million records, three nodes on one 32-core machine with a load average of 20 to 70, one
-run each): the check alone 4.7 s; a first import 33 s; a repeated import 15 s.
+run each): the check alone 4.7 s; a first import 33 s; a repeated import 15 s; an export 27 s.
 
 **Cases that shaped the code.**
 
