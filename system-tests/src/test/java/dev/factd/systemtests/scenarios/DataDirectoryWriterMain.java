@@ -1,0 +1,196 @@
+package dev.factd.systemtests.scenarios;
+
+import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
+import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.readFactNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+
+import com.google.protobuf.ByteString;
+import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
+import dev.factd.client.NoticeConsumer;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.worker.FactContext;
+import dev.factd.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * Writes a fixture for {@link DataDirectoryCompatibilityTest} into the directory in its first
+ * argument. Keys with "snapshot/" are stored in the snapshots, and those with "log/" only in the
+ * logs. Add a fixture for each new format, and never replace one.
+ */
+final class DataDirectoryWriterMain {
+  static final String ARCHIVE_FILE = "data-directory.zip";
+  static final String CONTENT_FILE = "content.txt";
+  static final String DISABLE_SWEEP_FLAG = "--sweep-interval-ms=86400000";
+  static final List<String> SECTIONS = List.of("snapshot/", "log/");
+
+  /** Above 40, so that the closure of the fact "wide" is stored as a segment. */
+  static final int WIDE_INPUT_COUNT = 50;
+
+  static final int DEPENDENT_COUNT = 8;
+
+  private final TestCluster cluster;
+  private final FactdClient client;
+  private final LocalNode node;
+
+  private DataDirectoryWriterMain(TestCluster cluster) {
+    this.cluster = cluster;
+    client = cluster.getClient();
+    node = cluster.getProcesses().getNode(0);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Path outputDirectory = Files.createDirectory(Path.of(arguments[0]));
+    Path clusterDirectory = Files.createTempDirectory("factd-fixture");
+    try (TestCluster cluster = TestCluster.start(clusterDirectory, 1, "--shards=2")) {
+      new DataDirectoryWriterMain(cluster).writeFixture(outputDirectory);
+    } finally {
+      FileUtils.deleteDirectory(clusterDirectory.toFile());
+    }
+  }
+
+  /** The parameters of a fact list its inputs. Only version 2 of "sum" is offered. */
+  static Worker startWorker(ClientOptions options) {
+    return Worker.builder(options).register("sum", 2, DataDirectoryWriterMain::sumInputs).start();
+  }
+
+  private static ByteString sumInputs(FactContext context) {
+    long sum = 0;
+    for (String key : context.getParameters().toStringUtf8().split(",", -1)) {
+      sum +=
+          key.startsWith("fact/")
+              ? readFactNumber(context, key)
+              : context.readEvidence(key).map(Fixtures::decodeNumber).orElse(0L);
+    }
+    return encodeNumber(sum);
+  }
+
+  private void writeFixture(Path outputDirectory) throws Exception {
+    restartNode("--sweep-interval-ms=100");
+    writeSweptFact();
+    restartNode(DISABLE_SWEEP_FLAG);
+    writeSection(SECTIONS.getFirst());
+
+    NodeStatus status = client.getNodeStatus();
+    restartNode(DISABLE_SWEEP_FLAG, "--snapshot-log-bytes=1024");
+    waitForSnapshot(0, status.getRoot().getAppliedIndex());
+    for (ShardStatus shard : status.getShardsList()) {
+      waitForSnapshot(shard.getShard() + 1, shard.getReplica().getAppliedIndex());
+    }
+
+    restartNode(DISABLE_SWEEP_FLAG);
+    writeSection(SECTIONS.getLast());
+    Files.write(outputDirectory.resolve(CONTENT_FILE), StoredContent.listContent(client));
+    node.kill();
+    writeArchive(outputDirectory.resolve(ARCHIVE_FILE));
+  }
+
+  /** Leaves a fact that is STALE only by a sweep's mark, because its tombstone is dropped. */
+  private void writeSweptFact() {
+    client.setFunctionVersion("sum", 2);
+    client.put("swept", encodeNumber(7));
+    // No later worker offers this function, so the fact stays STALE.
+    try (Worker _ =
+        cluster.buildWorker().register("retired", Fixtures.copyEvidence("swept")).start()) {
+      client.define(Fixtures.createDefinition("fact/swept", "retired"));
+      cluster.waitForValue("fact/swept", 7);
+    }
+    client.delete("swept");
+    waitUntil("the tombstone is dropped", () -> client.getNodeStatus().getTombstoneCount() == 0);
+  }
+
+  private void writeSection(String section) {
+    String prefix = "fact/" + section;
+    List<String> wideKeys = createKeys(section + "w", WIDE_INPUT_COUNT);
+    wideKeys.forEach(key -> client.put(key, encodeNumber(1)));
+    client.put(section + "rate", encodeNumber(2));
+    client.put(section + "removed", encodeNumber(3));
+    client.setHoldPolicy(section, Duration.ZERO);
+    client.subscribe(section, "fact/");
+    // No later worker offers this function, so its facts stay STALE.
+    String function = section + "sum";
+    try (Worker _ = startWorker(cluster.getOptions());
+        Worker _ =
+            cluster.buildWorker().register(function, DataDirectoryWriterMain::sumInputs).start()) {
+      try (NoticeConsumer _ = client.consume(section, _ -> {})) {
+        defineFact(prefix + "acknowledged", 1, section + "w1");
+        waitUntil("the notice is acknowledged", () -> getLagCount(section) == 0);
+      }
+      defineFact(prefix + "wide", WIDE_INPUT_COUNT, String.join(",", wideKeys));
+      for (String key : createKeys(prefix + "dependent/", DEPENDENT_COUNT)) {
+        defineFact(key, WIDE_INPUT_COUNT, prefix + "wide," + section + "absent");
+      }
+      client.define(createDefinition(prefix + "stale-by-put", function, section + "rate"));
+      client.define(createDefinition(prefix + "stale-by-delete", function, section + "removed"));
+      cluster.waitUntilValid(List.of(prefix + "stale-by-put", prefix + "stale-by-delete"));
+      defineFact(prefix + "deleted", 1, section + "w1");
+      client.deleteFact(prefix + "deleted");
+      defineFact(prefix + "invalidated", 1, section + "w1");
+      client.invalidate(prefix + "invalidated");
+      cluster.waitForValue(prefix + "invalidated", 1);
+      defineFact(prefix + "redefined", 1, section + "w1");
+      client.redefine(
+          createDefinition(prefix + "redefined", "sum", section + "w1," + section + "w2"));
+      cluster.waitForValue(prefix + "redefined", 2);
+    }
+    client.define(Fixtures.createDefinition(prefix + "never-computed", "retired"));
+    client.put(section + "rate", encodeNumber(20));
+    client.delete(section + "removed");
+  }
+
+  private long getLagCount(String subscription) {
+    return client.getNodeStatus().getShardsList().stream()
+        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
+        .filter(status -> status.getName().equals(subscription))
+        .mapToLong(SubscriptionStatus::getLagCount)
+        .sum();
+  }
+
+  private void defineFact(String key, long expectedValue, String inputKeys) {
+    client.define(createDefinition(key, "sum", inputKeys));
+    cluster.waitForValue(key, expectedValue);
+  }
+
+  private static Definition createDefinition(String key, String function, String inputKeys) {
+    return Fixtures.createDefinition(key, function).toBuilder()
+        .setParameters(ByteString.copyFromUtf8(inputKeys))
+        .build();
+  }
+
+  private void restartNode(String... flags) throws Exception {
+    node.restart(flags);
+    cluster.waitUntilBalanced();
+  }
+
+  private void waitForSnapshot(int groupId, long minimumIndex) {
+    waitUntil(
+        "group " + groupId + " has a snapshot through index " + minimumIndex,
+        () ->
+            TestCluster.listGroupFiles(node, groupId, "snapshot").stream()
+                .filter(name -> name.endsWith(".snapshot"))
+                .anyMatch(name -> Long.parseLong(name.replace(".snapshot", "")) >= minimumIndex));
+  }
+
+  private void writeArchive(Path archive) throws IOException {
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive));
+        Stream<Path> paths = Files.walk(node.getDataDirectory())) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        output.putNextEntry(new ZipEntry(node.getDataDirectory().relativize(file).toString()));
+        Files.copy(file, output);
+      }
+    }
+  }
+}
