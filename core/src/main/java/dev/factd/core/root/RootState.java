@@ -14,6 +14,7 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -111,16 +112,22 @@ final class RootState {
     for (int index = 0; index < request.getConditionsCount(); index++) {
       Condition condition = request.getConditions(index);
       RootRecord record = getRow(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
-      long version = record == null || record.isDeleted() ? 0 : record.version();
+      long version =
+          record == null || record.isDeleted() || !record.key().equals(condition.getKeyBytes())
+              ? 0
+              : record.version();
       if (version != condition.getVersion()) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED).setFailedIndex(index);
         return;
       }
     }
+    Long2ObjectOpenHashMap<String> keysByHash = new Long2ObjectOpenHashMap<>(hashes.length);
     for (int index = 0; index < hashes.length; index++) {
+      String key = ChangeKeys.getKey(request.getChanges(index));
+      String earlierKey = keysByHash.put(hashes[index], key);
       RootRecord record = getRow(hashes[index]);
-      if (record != null
-          && !record.key().toStringUtf8().equals(ChangeKeys.getKey(request.getChanges(index)))) {
+      String existingKey = record != null ? record.key().toStringUtf8() : earlierKey;
+      if (existingKey != null && !existingKey.equals(key)) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION).setFailedIndex(index);
         return;
       }
