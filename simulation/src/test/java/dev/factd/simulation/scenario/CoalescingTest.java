@@ -4,6 +4,8 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Change;
+import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
@@ -64,6 +66,55 @@ class CoalescingTest {
 
       assertThat(context.waitFor(context.getApi(1).write(request)).getHeldMs()).isZero();
     }
+  }
+
+  @SeededTest
+  void maxHoldOfAWriteLimitsItsHold(long seed) {
+    try (TestCluster context = startSlowRepairs(seed)) {
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isGreaterThan(100);
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder().setMaxHoldMs(50)))
+          .isBetween(1, 60);
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder().setMaxHoldMs(0))).isZero();
+    }
+  }
+
+  @SeededTest
+  void policyWithLongestPrefixLimitsTheHoldUntilItIsRemoved(long seed) {
+    try (TestCluster context = startSlowRepairs(seed)) {
+      setHoldPolicy(context, HoldPolicy.newBuilder().setPrefix("r").setMaxHoldMs(0));
+      setHoldPolicy(context, HoldPolicy.newBuilder().setPrefix("rat").setMaxHoldMs(50));
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isBetween(1, 60);
+
+      setHoldPolicy(context, HoldPolicy.newBuilder().setPrefix("rat"));
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isZero();
+
+      setHoldPolicy(context, HoldPolicy.newBuilder().setPrefix("r"));
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isGreaterThan(100);
+    }
+  }
+
+  private static TestCluster startSlowRepairs(long seed) {
+    TestCluster context = new TestCluster(seed);
+    context.defineFact("cost", createProgram(Integer.MAX_VALUE, 200, Key.ofEvidence("rate")));
+    context.startWorker();
+    context.waitUntilValid("cost");
+    return context;
+  }
+
+  private static void setHoldPolicy(TestCluster context, HoldPolicy.Builder policy) {
+    context.writeChange(Change.newBuilder().setSetHoldPolicy(policy).build());
+  }
+
+  /** Writes "rate" for 4 s with the options of {@code template}. Returns the highest held_ms. */
+  private static int measureLongestHold(TestCluster context, WriteRequest.Builder template) {
+    List<WriteResponse> responses = new ArrayList<>();
+    for (int value = 1; value <= 200; value++) {
+      context.writer.sendWrite(
+          template.clone().addChanges(Writer.createPut("rate", value)), responses::add);
+      context.runFor(20);
+    }
+    context.waitUntil(context.transport::isIdle);
+    return responses.stream().mapToInt(WriteResponse::getHeldMs).max().orElseThrow();
   }
 
   private static void assertCommitsDuringChurn(long seed, List<String> hotKeys) {
