@@ -53,6 +53,11 @@ expensive to repeat.
 No call failed. The client uses one node, so not every run hit it. A worry was that false suspicions would multiply an overload.
 With saturating clients at load average 240, 4 to 6% of attempts were repeats, so there is no hedge budget.
 
+That measurement missed lookups that wait. Each change of a node's health sent them again, and the nodes kept every copy for the
+whole wait and forwarded it to the leader each second. `OutboxTest` found this at load average 200: with 2,000 waiting keys of
+1 KB, repairs stopped after 172 commits, and the leader's shard thread spent its time in `receiveLookup` until the wait ended. A
+lookup now has at most one outstanding attempt on each node.
+
 **Replace the channel to reconnect.** gRPC's backoff grows from 1 s to 120 s. A new channel every 100 ms avoids it, and the same
 step ends a half-open connection after three topology polls time out. One timeout would not do: a paused worker would close its own
 stream when it resumes, and its late commit would never reach the expiry check.

@@ -141,10 +141,15 @@ final class LookupPipeline implements Cluster.Listener {
 
   /** The first attempts stay outstanding, and the first answer wins. */
   private void hedgeLookups(LookupStream stream) {
-    stream.forEachUnfinished(lookup -> queueRetry(lookup, stream.getNode()));
+    stream.forEachUnfinished(
+        lookup -> {
+          lookup.addHedgedNode(stream.getNode());
+          queueRetry(lookup, stream.getNode());
+        });
   }
 
   private void handleFailure(PendingLookup lookup, NodeConnection node, FactdException error) {
+    lookup.removeHedgedNode(node);
     if (error instanceof PermanentException) {
       failLookup(lookup, error);
     } else {
@@ -240,6 +245,11 @@ final class LookupPipeline implements Cluster.Listener {
     }
     lookup.node = node;
     lookup.attemptCount++;
+    // At most one outstanding attempt for each node. Otherwise every change of health adds a copy
+    // of each waiting lookup, and the load of the copies causes further changes.
+    if (lookup.removeHedgedNode(node)) {
+      return;
+    }
     LookupStream stream = streams.get(node);
     if (stream == null) {
       stream = new LookupStream(this, node);

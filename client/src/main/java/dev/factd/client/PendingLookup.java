@@ -2,6 +2,8 @@ package dev.factd.client;
 
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.protocol.LookupResult;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,25 @@ final class PendingLookup extends CompletableFuture<LookupResult> {
   @Nullable NodeConnection failedNode;
   @Nullable FactdException lastError;
 
+  /** The nodes that became unhealthy, and still hold an unanswered attempt. Null until a hedge. */
+  private @Nullable Set<NodeConnection> hedgedNodes;
+
   PendingLookup(String key, LookupOptions options, long timeoutNanos) {
     this.key = key;
     this.options = options;
     this.timeoutNanos = timeoutNanos + TimeUnit.MILLISECONDS.toNanos(options.waitMillis());
+  }
+
+  void addHedgedNode(NodeConnection hedgedNode) {
+    if (hedgedNodes == null) {
+      hedgedNodes = new HashSet<>(4);
+    }
+    hedgedNodes.add(hedgedNode);
+  }
+
+  /** Returns whether {@code hedgedNode} held an unanswered attempt. */
+  boolean removeHedgedNode(NodeConnection hedgedNode) {
+    return hedgedNodes != null && hedgedNodes.remove(hedgedNode);
   }
 
   boolean isExpired(long nowNanos) {

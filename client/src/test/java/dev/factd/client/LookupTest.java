@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,35 @@ class LookupTest extends ClientTestBase {
     assertThat(hedge.request().getIncludeStaleValue()).isTrue();
     answerLookups(hedge);
     assertThat(future.get().getVersion()).isEqualTo(hedge.nodeId());
+  }
+
+  @Test
+  void waitingLookupIsSentToEachNodeAtMostOnce() throws Exception {
+    List<FakeEndpoint.Exchange<LookupRequest, LookupResponse>> attempts =
+        new CopyOnWriteArrayList<>();
+    cluster.lookups.setHandler(
+        exchange -> {
+          if (exchange.request().getWaitMs() > 0) {
+            attempts.add(exchange);
+          } else if (!cluster.partitionedIds.contains(exchange.nodeId())) {
+            answerLookups(exchange);
+          }
+        });
+    FactdClient client = connectClient();
+    var future = client.async().lookup("key", LookupOptions.waitFor(Duration.ofMinutes(1)));
+    int answeringId = (int) client.lookup("other").getVersion();
+    for (int round = 0; round < 6; round++) {
+      int partitionedId = answeringId;
+      cluster.partitionedIds.add(partitionedId);
+      answeringId = (int) client.lookup("other").getVersion();
+      cluster.partitionedIds.remove(partitionedId);
+    }
+    assertThat(attempts)
+        .extracting(FakeEndpoint.Exchange::nodeId)
+        .hasSizeGreaterThan(1)
+        .doesNotHaveDuplicates();
+    answerLookups(attempts.get(0));
+    assertThat(future.get().getVersion()).isEqualTo(attempts.get(0).nodeId());
   }
 
   @Test
