@@ -1,0 +1,63 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.simulation.model.Key;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Urgent repairs finish before a quarter of a storm has. */
+class PriorityTest {
+  private static final List<String> STORM_KEYS =
+      IntStream.range(0, 480).mapToObj(index -> "quote/" + index).toList();
+
+  @SeededTest
+  void factsWithWaitingLookupsAreRepairedFirst(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      startStorm(context);
+
+      IntStream.of(100, 200, 300, 400, 479)
+          .mapToObj(index -> context.startLookup(0, STORM_KEYS.get(index), 30_000))
+          .toList()
+          .forEach(
+              result ->
+                  assertThat(context.waitFor(result).getStatus()).isEqualTo(FACT_STATUS_VALID));
+
+      assertThat(countFactsWithCommits(context, STORM_KEYS, 2)).isLessThan(STORM_KEYS.size() / 4);
+    }
+  }
+
+  @SeededTest
+  void smallChangeIsNotQueuedBehindAStorm(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineFact("tax", Key.ofEvidence("tax-rate"));
+      startStorm(context);
+
+      context.putEvidence("tax-rate", 1);
+      // A lookup would raise the priority, so only notices are observed.
+      context.waitUntil(() -> countFactsWithCommits(context, List.of("tax"), 2) == 1);
+
+      assertThat(countFactsWithCommits(context, STORM_KEYS, 2)).isLessThan(STORM_KEYS.size() / 4);
+    }
+  }
+
+  /** Returns when the first repairs of a storm of 3 s are running. */
+  private static void startStorm(TestCluster context) {
+    for (String key : STORM_KEYS) {
+      context.defineFact(key, createProgram(Integer.MAX_VALUE, 100, Key.ofEvidence("rate")));
+    }
+    context.startWorker();
+    context.waitUntil(() -> countFactsWithCommits(context, STORM_KEYS, 1) == STORM_KEYS.size());
+    context.putEvidence("rate", 1);
+    context.runFor(50);
+  }
+
+  private static long countFactsWithCommits(
+      TestCluster context, List<String> keys, int commitCount) {
+    return keys.stream()
+        .filter(key -> context.cluster.getHistory().getNotices(key).size() >= commitCount)
+        .count();
+  }
+}
