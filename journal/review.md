@@ -41,6 +41,22 @@ No other race was found in the tables, their snapshots, the segment cache or the
 | Benchmark and `factd verify`: no P5 check during a membership change. | Weaker. A side too small for a majority of any voter set is now checked, and partitions extend to a new node before it joins. The other side is still unchecked meanwhile. One run with 3 partitions and 3 changes had no violation. |
 | Simulation: P6 failed on a removed node (seeds 267 and 372). | The probe was wrong: it looked for a root replica that the node had destroyed. It now asks the replica that this run opened. |
 
+## Second review
+
+Another reviewer who wrote none of the code checked the last two changes to fault tests, and compared the manual with the tests.
+
+| Change | Verdict |
+| --- | --- |
+| P5 for nodes that cannot send, and during membership changes (dfde3cc) | Stricter than its parent. The simulation keeps its old condition and adds one. The benchmark keeps every minority window that it recorded, and adds windows during a change. A side of at most half the old voters is a minority in every intermediate set, because a voter is added before one is removed. Still excused: a write that reached several nodes, even if none could send, and on real processes the node that is being removed. |
+| P6 asks the root replica that the run opened (0f303fe) | As strict. It accepts one new case: a VALID answer from a node whose replica had caught up and was then destroyed by its removal. P6 allows that, and P2 and P5 still judge the answer. A restart begins without a replica, and a reopened replica must catch up again. The mutation in which a recovering voter answers still violates P6, at seed 3. |
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| No test had two keys with one hash. A write with both was acknowledged, and the second replaced the first. A condition on one key used the other's version. | A collision search found a pair in 2 s of CPU time, and `HashCollisionTest` failed twice. | Both are fixed. |
+| A redefinition of the second key of such a pair is acknowledged and creates nothing, although the manual promised `HASH_COLLISION`. | Reading; `HashCollisionTest` shows that the first fact keeps its value. | Documented. The root group does not know first definitions, so it cannot refuse the write. |
+| The mutation of rule 10 no longer applied. The trusted-disk mutation inserted its line above the constructor's assignments, and survived. | `simulation/mutations/run`, which `bin/test` does not include. | Both are updated. All 20 are caught within 228 seeds. |
+| Nothing asserted the effect of `max_hold_ms`, hold policies or the server's repair priorities. | A search of the tests. | `CoalescingTest` and `PriorityTest` do, and found no bug. The remaining gaps are in `docs/guarantees.md`. |
+
 ## Left
 
 - Unary gRPC responses, of up to 64 MiB each, have no common bound. Neither have subscriptions, hold policies and function names.
