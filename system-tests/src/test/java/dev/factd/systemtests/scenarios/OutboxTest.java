@@ -1,7 +1,6 @@
 package dev.factd.systemtests.scenarios;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
-import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_COMMIT;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Slow commits, restarts, compaction and the quota lose no notice (P4). */
@@ -121,25 +121,40 @@ class OutboxTest {
   @ConcurrentTest
   void quotaStopsRepairsUntilTheSubscriberAcknowledgesOrUnsubscribes(@TempDir Path directory)
       throws Exception {
-    List<String> keys = createKeys(LONG_PREFIX, 5000);
+    // Leases granted before the quota was reached still commit, so any number of fillers may be
+    // VALID. The quotes become stale only afterwards, so none of them may be repaired.
+    List<String> fillerKeys = createKeys(LONG_PREFIX, 5000);
+    List<String> keys = createKeys("quote/", 100);
     try (TestCluster cluster =
             TestCluster.start(directory, 3, "--shards", "1", "--outbox-quota-bytes", "1048576");
-        Worker _ = cluster.buildWorker().register("quote", copyEvidence("rate")).start()) {
+        Worker _ =
+            cluster
+                .buildWorker()
+                .register("filler", copyEvidence("filler_rate"))
+                .register("quote", copyEvidence("rate"))
+                .start()) {
       FactdClient client = cluster.getClient();
+      List<String> allKeys = Stream.concat(fillerKeys.stream(), keys.stream()).toList();
       client.subscribe("absent", "");
-      client.put("rate", encodeNumber(1));
+      client.putAll(Map.of("filler_rate", encodeNumber(1), "rate", encodeNumber(1)));
+      client.defineAll(createDefinitions(fillerKeys, "filler"));
+      waitUntilBlockedBy(cluster, "absent");
       client.defineAll(createDefinitions(keys, "quote"));
-      assertBlockedBy(cluster, keys, "absent");
+      assertRepairsAreBlocked(cluster, keys, "absent");
       NoticeRecorder notices = new NoticeRecorder();
       try (NoticeConsumer _ = client.consume("absent", notices)) {
-        waitUntil("every fact has a notice", () -> notices.getNoticeCount() == keys.size());
-        notices.waitForVersions(cluster.waitForValues(keys, 1));
+        waitUntil("every fact has a notice", () -> notices.getNoticeCount() == allKeys.size());
+        notices.waitForVersions(cluster.waitForValues(allKeys, 1));
+        waitUntil(
+            "the outbox is empty", () -> getMaximum(cluster, ShardStatus::getOutboxBytes) == 0);
       }
 
+      client.put("filler_rate", encodeNumber(2));
+      waitUntilBlockedBy(cluster, "absent");
       client.put("rate", encodeNumber(2));
-      assertBlockedBy(cluster, keys, "absent");
+      assertRepairsAreBlocked(cluster, keys, "absent");
       client.unsubscribe("absent");
-      cluster.waitForValues(keys, 2);
+      cluster.waitForValues(allKeys, 2);
     }
   }
 
@@ -190,16 +205,24 @@ class OutboxTest {
     }
   }
 
-  private static void assertBlockedBy(TestCluster cluster, List<String> keys, String subscription) {
+  private static void waitUntilBlockedBy(TestCluster cluster, String subscription) {
     waitUntil(
         "the shard names the subscription",
         () ->
             cluster.getShardStatuses().stream()
                 .anyMatch(
                     shard -> shard.getLeader().getBlockingSubscription().equals(subscription)));
-    assertThat(cluster.getClient().lookupAll(keys, LookupOptions.waitFor(TIMEOUT)))
-        .filteredOn(result -> result.getStatus() != FACT_STATUS_VALID)
-        .isNotEmpty()
+  }
+
+  /** Asserts that no fact is repaired within 1 s, and that waiting lookups return at once. */
+  private static void assertRepairsAreBlocked(
+      TestCluster cluster, List<String> keys, String subscription) throws InterruptedException {
+    // A longer delay makes the test stricter, and cannot make it fail.
+    Thread.sleep(Duration.ofSeconds(1));
+    var lookup = cluster.getClient().async().lookupAll(keys, LookupOptions.waitFor(TIMEOUT));
+    assertThat(lookup).succeedsWithin(TIMEOUT.dividedBy(2));
+    assertThat(lookup.join())
+        .hasSameSizeAs(keys)
         .allMatch(result -> result.getStatus() == FACT_STATUS_STALE)
         .allMatch(result -> result.getMessage().contains(subscription));
   }
