@@ -58,7 +58,7 @@ public final class BackupAnalyzer {
       throw new InconsistentBackupException(
           shard, "has fact '%s' of shard %d".formatted(record.getKeyText(), expectedShard));
     }
-    if (backup.hasMissingSegment(record.getClosure())) {
+    if (backup.hasMissingSegment(record.getListedClosure())) {
       throw new InconsistentBackupException(
           shard, "lacks a closure segment of fact '%s'".formatted(record.getKeyText()));
     }

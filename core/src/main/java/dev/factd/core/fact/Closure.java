@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
+import java.util.Arrays;
 
 /**
  * An encoded set of key hashes with the versions that were read, and of references to shared
@@ -9,6 +10,8 @@ import dev.factd.core.table.ByteReader;
  * the segment ids, then the versions.
  */
 public final class Closure {
+  static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
+
   private final byte[] bytes;
   private final int entryCount;
   private final int segmentCount;
@@ -78,11 +81,23 @@ public final class Closure {
     return -1;
   }
 
-  /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
-  public long findChangedEntry(EvidenceTable evidence) {
+  /** Starts to load the table's versions of the first entries into the cache. */
+  public void prefetchVersions(EvidenceTable evidence) {
     for (int index = 0; index < Math.min(entryCount, 64); index++) {
       evidence.prefetchVersion(getHash(index));
     }
+  }
+
+  /** Whether both have the same entries and segments, whatever their versions. */
+  public boolean hasSameHashes(Closure other) {
+    int end = hashesOffset + (entryCount + segmentCount) * Long.BYTES;
+    int otherEnd = other.hashesOffset + (other.entryCount + other.segmentCount) * Long.BYTES;
+    return Arrays.equals(bytes, hashesOffset, end, other.bytes, other.hashesOffset, otherEnd);
+  }
+
+  /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
+  public long findChangedEntry(EvidenceTable evidence) {
+    prefetchVersions(evidence);
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);

@@ -4,7 +4,6 @@ import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
-import java.util.Arrays;
 
 /** Merges closures. Where versions of a key disagree, the oldest counts. One thread reuses it. */
 public final class ClosureBuilder {
@@ -26,7 +25,7 @@ public final class ClosureBuilder {
     addEncodedEntry(input.getHash(), Closure.encodeVersion(input.getVersion(), input.isAbsent()));
   }
 
-  private void addEncodedEntry(long hash, long version) {
+  void addEncodedEntry(long hash, long version) {
     if (count >= INSERTION_LIMIT) {
       hashes = LongArrays.grow(hashes, count + 1);
       versions = LongArrays.grow(versions, count + 1);
@@ -35,17 +34,20 @@ public final class ClosureBuilder {
       isSorted = false;
       return;
     }
-    int index = Arrays.binarySearch(hashes, 0, count, hash);
-    if (index >= 0) {
-      versions[index] = Math.min(versions[index], version);
+    int index = count;
+    while (index > 0 && hashes[index - 1] > hash) {
+      index--;
+    }
+    if (index > 0 && hashes[index - 1] == hash) {
+      versions[index - 1] = Math.min(versions[index - 1], version);
       return;
     }
-    for (int target = count++; target > ~index; target--) {
+    for (int target = count++; target > index; target--) {
       hashes[target] = hashes[target - 1];
       versions[target] = versions[target - 1];
     }
-    hashes[~index] = hash;
-    versions[~index] = version;
+    hashes[index] = hash;
+    versions[index] = version;
   }
 
   public void addSegment(long segmentId) {
@@ -66,6 +68,11 @@ public final class ClosureBuilder {
   public int getSize() {
     sortEntries();
     return count + segmentIds.size();
+  }
+
+  /** Returns the closure, and empties the builder. */
+  public Closure takeClosure() {
+    return new Closure(takeBytes(), 0);
   }
 
   /** Returns the encoding, and empties the builder. */

@@ -2,134 +2,90 @@ package dev.factd.core.fact;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
-import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable view of a fact's encoding, which is the same in memory, in the log, in snapshots and
- * between nodes: a mark, the definition, then the last commit. Before the first commit the version
- * is 0 and the inputs are the definition's hints.
+ * A view of a fact's encoding, which is the same in memory, in the log and in snapshots. One thread
+ * uses an instance. The encoding is:
+ *
+ * <ol>
+ *   <li>the stale mark;
+ *   <li>the definition: key, function, parameters, revision;
+ *   <li>the last commit: version, its distance from the value's version, depth, validated revision,
+ *       value, listed closure, token;
+ *   <li>the closure's function hashes as one {@link Dictionary} name, then their revisions;
+ *   <li>the key revision of the fact;
+ *   <li>the inputs: key, version and kind, and for a fact its key revision.
+ * </ol>
+ *
+ * <p>A <em>key revision</em> is 1 more than the version of that key's closure entry, or 0 if the
+ * entry is in a segment. The <em>listed closure</em> has the entries that the other fields do not
+ * imply. Before the first commit the version is 0 and the inputs are the definition's hints.
  */
 public final class FactRecord {
-  private static final int ABSENT_INPUT = 2;
-  private static final byte[] EMPTY_CLOSURE = {0, 0};
+  static final int ABSENT_INPUT = 2;
 
-  /**
-   * The part of a record that a commit replaces.
-   *
-   * @param valueVersion the version that last changed the value
-   * @param depth 1 more than the greatest depth of an input fact
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Only carries arguments; it is never compared.
-  public record Commit(
-      long version,
-      long valueVersion,
-      int depth,
-      long validatedRevision,
-      long term,
-      long counter,
-      ByteString value,
-      byte[] closure,
-      List<InputRef> inputs) {}
+  /** Receives closure entries. Returning true ends the search. */
+  private interface EntryPredicate {
+    boolean testEntry(long hash, long version);
+  }
 
+  final int commitOffset;
+  private final long hash;
   private final byte[] bytes;
-  private final int keyOffset;
-  private final int keyLength;
+  private final Dictionary dictionary;
   private final int functionOffset;
-  private final int functionLength;
   private final int parametersOffset;
   private final int parametersLength;
-  private final long definitionRevision;
-  private final int commitOffset;
   private final long version;
   private final long valueVersion;
+  private final long validatedRevision;
   private final int depth;
   private final int valueOffset;
   private final int valueLength;
   private final int closureOffset;
-  private final int detailsOffset;
+  private final int tokenOffset;
+  private @Nullable List<InputRef> inputs;
 
-  public FactRecord(byte[] bytes) {
+  public FactRecord(long hash, byte[] bytes, Dictionary dictionary) {
     ByteReader reader = new ByteReader(bytes, 1);
+    this.hash = hash;
     this.bytes = bytes;
-    keyLength = reader.readInt();
-    keyOffset = reader.skip(keyLength);
-    functionLength = reader.readInt();
-    functionOffset = reader.skip(functionLength);
+    this.dictionary = dictionary;
+    Dictionary.skipName(reader);
+    functionOffset = reader.getPosition();
+    Dictionary.skipName(reader);
     parametersLength = reader.readInt();
     parametersOffset = reader.skip(parametersLength);
-    definitionRevision = reader.readVarint();
+    reader.readVarint();
     commitOffset = reader.getPosition();
     version = reader.readVarint();
     valueVersion = version - reader.readVarint();
     depth = reader.readInt();
+    validatedRevision = reader.readVarint();
     valueLength = reader.readInt();
     valueOffset = reader.skip(valueLength);
     closureOffset = reader.skip(reader.readInt());
-    detailsOffset = reader.getPosition();
-  }
-
-  /** Creates a fact that has no commit. It reflects root entries up to {@code revision}. */
-  public static FactRecord create(Definition definition, long revision, ByteWriter writer) {
-    List<InputRef> hints = definition.getInputHintsList().stream().map(InputRef::of).toList();
-    writeDefinition(writer.writeVarint(0), definition, revision);
-    return writeCommit(
-        writer, new Commit(0, 0, 0, 0, 0, 0, ByteString.EMPTY, EMPTY_CLOSURE, hints));
-  }
-
-  /** Replaces the definition. The last commit is kept, and is stale. */
-  public FactRecord withDefinition(Definition definition, long revision, ByteWriter writer) {
-    if (!isCommitted()) {
-      return create(definition, revision, writer);
-    }
-    writeDefinition(writer.writeVarint(1), definition, revision);
-    return new FactRecord(
-        writer.writeRaw(bytes, commitOffset, bytes.length - commitOffset).takeBytes());
-  }
-
-  public FactRecord withCommit(Commit commit, ByteWriter writer) {
-    return writeCommit(writer.writeVarint(0).writeRaw(bytes, 1, commitOffset - 1), commit);
+    tokenOffset = reader.getPosition();
   }
 
   /** Makes the commit stale whatever the evidence table says. */
   public FactRecord withStaleMark() {
     byte[] marked = bytes.clone();
     marked[0] = 1;
-    return new FactRecord(marked);
+    return new FactRecord(hash, marked, dictionary);
   }
 
-  private static void writeDefinition(ByteWriter writer, Definition definition, long revision) {
-    writer
-        .writeBytes(definition.getKeyBytes())
-        .writeBytes(definition.getFunctionBytes())
-        .writeBytes(definition.getParameters())
-        .writeVarint(revision);
-  }
-
-  private static FactRecord writeCommit(ByteWriter writer, Commit commit) {
-    writer
-        .writeVarint(commit.version())
-        .writeVarint(commit.version() - commit.valueVersion())
-        .writeVarint(commit.depth())
-        .writeBytes(commit.value())
-        .writeBytes(commit.closure())
-        .writeVarint(commit.validatedRevision())
-        .writeVarint(commit.term())
-        .writeVarint(commit.counter())
-        .writeVarint(commit.inputs().size());
-    for (InputRef input : commit.inputs()) {
-      writer
-          .writeBytes(input.getKey())
-          .writeVarint(
-              input.getVersion() << 2 | input.getKind() | (input.isAbsent() ? ABSENT_INPUT : 0));
-    }
-    return new FactRecord(writer.takeBytes());
+  public long getHash() {
+    return hash;
   }
 
   /** The caller must not modify the result. */
@@ -146,23 +102,23 @@ public final class FactRecord {
   }
 
   public boolean hasKey(byte[] key) {
-    return Arrays.equals(bytes, keyOffset, keyOffset + keyLength, key, 0, key.length);
+    return Arrays.equals(readName(1), key);
   }
 
   public ByteString getKey() {
-    return slice(keyOffset, keyLength);
+    return UnsafeByteOperations.unsafeWrap(readName(1));
   }
 
   public String getKeyText() {
-    return new String(bytes, keyOffset, keyLength, StandardCharsets.UTF_8);
+    return new String(readName(1), StandardCharsets.UTF_8);
   }
 
   public String getFunction() {
-    return new String(bytes, functionOffset, functionLength, StandardCharsets.UTF_8);
+    return new String(readName(functionOffset), StandardCharsets.UTF_8);
   }
 
   public long getFunctionHash() {
-    return KeyHash.of(KeyHash.FUNCTION, bytes, functionOffset, functionLength);
+    return KeyHash.of(KeyHash.FUNCTION, readName(functionOffset));
   }
 
   public ByteString getParameters() {
@@ -179,7 +135,7 @@ public final class FactRecord {
   }
 
   public long getDefinitionRevision() {
-    return definitionRevision;
+    return new ByteReader(bytes, parametersOffset + parametersLength).readVarint();
   }
 
   public long getVersion() {
@@ -198,37 +154,104 @@ public final class FactRecord {
     return slice(valueOffset, valueLength);
   }
 
-  public Closure getClosure() {
-    return new Closure(bytes, closureOffset);
-  }
-
   public long getValidatedRevision() {
-    return readDetails(0).readVarint();
+    return validatedRevision;
   }
 
   public long getTokenTerm() {
-    return readDetails(1).readVarint();
+    return readFromToken(0).readVarint();
   }
 
   public long getTokenCounter() {
-    return readDetails(2).readVarint();
+    return readFromToken(1).readVarint();
   }
 
+  /** Returns the closure's evidence entries, its segments, and the keys of indirect input facts. */
+  public Closure getListedClosure() {
+    return new Closure(bytes, closureOffset);
+  }
+
+  /** Adds the whole closure. */
+  public void addClosureTo(ClosureBuilder builder) {
+    builder.addClosure(getListedClosure());
+    findImpliedEntry(
+        (entryHash, entryVersion) -> {
+          builder.addEntry(entryHash, entryVersion);
+          return false;
+        });
+  }
+
+  /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
+  public long findChangedEntry(EvidenceTable evidence) {
+    long changedHash = getListedClosure().findChangedEntry(evidence);
+    // Every entry was current at validatedRevision.
+    return changedHash != 0 || evidence.getNewestDefinitionRevision() <= validatedRevision
+        ? changedHash
+        : findImpliedEntry((entryHash, used) -> evidence.getVersion(entryHash) > used);
+  }
+
+  private long findImpliedEntry(EntryPredicate predicate) {
+    ByteReader reader = readFromToken(2);
+    byte[] functionHashes = dictionary.readName(reader);
+    for (int offset = 0; offset < functionHashes.length; offset += Long.BYTES) {
+      long functionHash = ByteReader.readLongAt(functionHashes, offset);
+      if (predicate.testEntry(functionHash, reader.readVarint())) {
+        return functionHash;
+      }
+    }
+    long keyRevision = reader.readVarint();
+    if (keyRevision != 0 && predicate.testEntry(hash, keyRevision - 1)) {
+      return hash;
+    }
+    for (int count = reader.readInt(); count > 0; count--) {
+      int keyOffset = reader.getPosition();
+      Dictionary.skipName(reader);
+      keyRevision = (reader.readVarint() & 1) == KeyHash.FACT ? reader.readVarint() : 0;
+      if (keyRevision != 0) {
+        long inputHash = KeyHash.of(KeyHash.FACT, readName(keyOffset));
+        if (predicate.testEntry(inputHash, keyRevision - 1)) {
+          return inputHash;
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** The caller must not modify the result. */
   public List<InputRef> getInputs() {
-    ByteReader reader = readDetails(3);
-    int count = reader.readInt();
-    List<InputRef> inputs = new ArrayList<>(Math.clamp(count, 0, bytes.length));
-    for (int index = 0; index < count; index++) {
-      byte[] key = reader.readBytes();
-      long packed = reader.readVarint();
-      long hash = KeyHash.of((int) packed & 1, key);
-      inputs.add(new InputRef(key, hash, packed >>> 2, (packed & ABSENT_INPUT) != 0));
+    if (inputs == null) {
+      inputs = readInputs();
     }
     return inputs;
   }
 
-  private ByteReader readDetails(int skippedCount) {
-    ByteReader reader = new ByteReader(bytes, detailsOffset);
+  private List<InputRef> readInputs() {
+    ByteReader reader = readFromToken(2);
+    // Skips the revisions of the functions, and the key revision.
+    for (int count = dictionary.readName(reader).length / Long.BYTES; count >= 0; count--) {
+      reader.readVarint();
+    }
+    int count = reader.readInt();
+    List<InputRef> refs = new ArrayList<>(Math.clamp(count, 0, bytes.length));
+    for (int index = 0; index < count; index++) {
+      byte[] key = dictionary.readName(reader);
+      long packed = reader.readVarint();
+      int kind = (int) packed & 1;
+      if (kind == KeyHash.FACT) {
+        reader.readVarint();
+      }
+      refs.add(
+          new InputRef(key, KeyHash.of(kind, key), packed >>> 2, (packed & ABSENT_INPUT) != 0));
+    }
+    return refs;
+  }
+
+  private byte[] readName(int offset) {
+    return dictionary.readName(new ByteReader(bytes, offset));
+  }
+
+  private ByteReader readFromToken(int skippedCount) {
+    ByteReader reader = new ByteReader(bytes, tokenOffset);
     for (int index = 0; index < skippedCount; index++) {
       reader.readVarint();
     }

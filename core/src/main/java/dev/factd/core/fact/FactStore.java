@@ -18,6 +18,7 @@ public final class FactStore {
   private final RecordTable facts;
   private final SegmentStore segments;
   private final Outbox outbox;
+  private volatile Dictionary dictionary = Dictionary.EMPTY;
   private volatile long sweptRevision;
 
   // The last applied entry's term, and its ordinal in that term.
@@ -47,6 +48,10 @@ public final class FactStore {
     return outbox;
   }
 
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
   public long getSweptRevision() {
     return sweptRevision;
   }
@@ -57,7 +62,13 @@ public final class FactStore {
 
   public @Nullable FactRecord get(long hash) {
     byte[] bytes = facts.get(hash);
-    return bytes == null ? null : new FactRecord(bytes);
+    return bytes == null ? null : new FactRecord(hash, bytes, dictionary);
+  }
+
+  /** Like {@link #get}, but returns null for another key with the same hash. */
+  public @Nullable FactRecord find(long hash, byte[] key) {
+    FactRecord record = get(hash);
+    return record != null && record.hasKey(key) ? record : null;
   }
 
   /**
@@ -66,12 +77,9 @@ public final class FactStore {
    */
   public @Nullable FactRecord findCurrent(long hash, byte[] key) {
     long swept = sweptRevision;
-    FactRecord record = get(hash);
+    FactRecord record = find(hash, key);
     // A replica that lacks a sweep cannot tell which facts the dropped tombstones made stale.
-    return record != null
-            && record.hasKey(key)
-            && isCurrent(record)
-            && swept >= evidence.getDroppedThrough()
+    return record != null && isCurrent(record) && swept >= evidence.getDroppedThrough()
         ? record
         : null;
   }
@@ -80,7 +88,8 @@ public final class FactStore {
   public boolean isCurrent(FactRecord record) {
     return record.isCommitted()
         && !record.hasStaleMark()
-        && segments.isCurrent(record.getClosure());
+        && record.findChangedEntry(evidence) == 0
+        && segments.areSegmentsCurrent(record.getListedClosure());
   }
 
   boolean advanceOrdinal(long term, long ordinal) {
@@ -96,8 +105,9 @@ public final class FactStore {
     // A record's segments are stored before it, so most shards skip the reference counts.
     if (segments.table.getSize() > 0) {
       releaseSegments(hash);
-      FactRecord record = new FactRecord(Arrays.copyOfRange(source, offset, offset + length));
-      segments.addReferences(record.getClosure(), 1);
+      FactRecord record =
+          new FactRecord(hash, Arrays.copyOfRange(source, offset, offset + length), dictionary);
+      segments.addReferences(record.getListedClosure(), 1);
     }
     facts.put(hash, source, offset, length);
   }
@@ -110,8 +120,13 @@ public final class FactStore {
   private void releaseSegments(long hash) {
     FactRecord previous = segments.hasReferences() ? get(hash) : null;
     if (previous != null) {
-      segments.addReferences(previous.getClosure(), -1);
+      segments.addReferences(previous.getListedClosure(), -1);
     }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the shard loop writes.
+  void addWord(byte[] word) {
+    dictionary = dictionary.withWord(word);
   }
 
   void addSegment(long segmentId, byte[] encoding) {
@@ -138,6 +153,7 @@ public final class FactStore {
 
   private StateMachine.Snapshot captureSnapshot(Outbox outboxSnapshot) {
     long[] positions = {sweptRevision, entryTerm, entryOrdinal};
+    Dictionary dictionarySnapshot = dictionary;
     RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
     RecordTable.Snapshot segmentSnapshot = segments.table.captureSnapshot();
     return new StateMachine.Snapshot() {
@@ -149,6 +165,7 @@ public final class FactStore {
         for (long position : positions) {
           output.writeLong(position);
         }
+        dictionarySnapshot.writeTo(output);
         segmentSnapshot.writeTo(output);
         factSnapshot.writeTo(output);
         outboxSnapshot.writeTo(output);
@@ -169,6 +186,7 @@ public final class FactStore {
     store.sweptRevision = input.readLong();
     store.entryTerm = input.readLong();
     store.entryOrdinal = input.readLong();
+    store.dictionary = Dictionary.readFrom(input);
     RecordTable.readRecords(input, store::addSegment);
     RecordTable.readRecords(input, (hash, bytes) -> store.putFact(hash, bytes, 0, bytes.length));
     store.outbox.readFrom(input);

@@ -3,6 +3,7 @@ package dev.factd.core.fact;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.InputKey;
+import dev.factd.protocol.Slots;
 import java.nio.charset.StandardCharsets;
 
 /** Names a direct input of a fact and, in a commit, the version that was read. */
@@ -11,6 +12,7 @@ public final class InputRef {
   private final long hash;
   private final long version;
   private final boolean isAbsent;
+  private int shard = -1;
 
   InputRef(byte[] key, long hash, long version, boolean isAbsent) {
     this.key = key;
@@ -47,6 +49,14 @@ public final class InputRef {
 
   public long getHash() {
     return hash;
+  }
+
+  /** Returns the shard of a fact. A cluster's {@code shardCount} never changes. */
+  public int getShard(int shardCount) {
+    if (shard < 0) {
+      shard = Slots.getShard(key, shardCount);
+    }
+    return shard;
   }
 
   public int getKind() {

@@ -1,44 +1,42 @@
 package dev.factd.core.fact;
 
+import dev.factd.core.table.RecordTable;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Overlaps the cache misses of reads from several stores. One thread uses an instance. */
 public final class ReadBatch {
-  /** As many reads as a core can have in flight. */
-  public static final int CAPACITY = 16;
+  /** A few times as many reads as a core can have in flight. */
+  public static final int CAPACITY = 64;
 
-  private final @Nullable FactStore[] stores;
+  private final RecordTable[] tables;
   private final long[] hashes;
+  private int addedCount;
   private int size;
 
   public ReadBatch(int expectedSize) {
-    stores = new FactStore[Math.min(expectedSize, CAPACITY)];
-    hashes = new long[stores.length];
+    tables = new RecordTable[Math.min(expectedSize, CAPACITY)];
+    hashes = new long[tables.length];
   }
 
   public boolean isFull() {
-    return size == hashes.length;
+    return addedCount == hashes.length;
   }
 
   public void add(@Nullable FactStore store, long hash) {
-    stores[size] = store;
-    hashes[size++] = hash;
+    addedCount++;
+    if (store != null) {
+      tables[size] = store.getTable();
+      hashes[size++] = hash;
+    }
   }
 
   /** Starts to load the added records into the cache, and empties the batch. */
   public void prefetch() {
-    for (int index = 0; index < size; index++) {
-      FactStore store = stores[index];
-      if (store != null) {
-        store.getTable().prefetchSlot(hashes[index]);
-      }
-    }
-    for (int index = 0; index < size; index++) {
-      FactStore store = stores[index];
-      if (store != null) {
-        store.getTable().prefetchRecord(hashes[index]);
-      }
-    }
+    RecordTable.prefetchAll(tables, hashes, size);
+    // A replaced store must not stay reachable.
+    Arrays.fill(tables, 0, size, null);
+    addedCount = 0;
     size = 0;
   }
 }

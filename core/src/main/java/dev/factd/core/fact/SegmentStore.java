@@ -65,9 +65,10 @@ public final class SegmentStore {
 
   /** Whether no entry of the closure or of its segments has a newer version. */
   public boolean isCurrent(Closure closure) {
-    if (closure.findChangedEntry(evidence) != 0) {
-      return false;
-    }
+    return closure.findChangedEntry(evidence) == 0 && areSegmentsCurrent(closure);
+  }
+
+  boolean areSegmentsCurrent(Closure closure) {
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       if (!isSegmentCurrent(closure.getSegmentId(index))) {
         return false;

@@ -21,6 +21,7 @@ public final class ShardEntry {
   private static final int UNSUBSCRIBE = 7;
   private static final int ADVANCE_CURSOR = 8;
   private static final int SWEEP = 9;
+  private static final int ADD_WORD = 10;
 
   private final ByteWriter writer = new ByteWriter();
 
@@ -43,6 +44,11 @@ public final class ShardEntry {
 
   public void deleteFact(long hash) {
     writer.writeVarint(DELETE_FACT).writeLong(hash);
+  }
+
+  /** Appends a word to the shard's {@link Dictionary}. */
+  public void addWord(byte[] word) {
+    writer.writeVarint(ADD_WORD).writeBytes(word);
   }
 
   public void addSegment(long segmentId, byte[] encoding) {
@@ -99,6 +105,7 @@ public final class ShardEntry {
           store.putFact(hash, payload, reader.skip(length), length);
         }
         case DELETE_FACT -> store.deleteFact(reader.readLong());
+        case ADD_WORD -> store.addWord(reader.readBytes());
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
         case DROP_SEGMENT -> store.getSegments().dropIfUnreferenced(reader.readLong());
         case NOTICES -> outbox.appendNotices(reader.readVarint(), reader.readBytes());

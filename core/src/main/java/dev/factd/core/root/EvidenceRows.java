@@ -18,6 +18,7 @@ final class EvidenceRows {
   // Pairs of hash and version, oldest first apart from those that came from a snapshot.
   final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
   volatile long newestTombstoneRevision;
+  volatile long newestDefinitionRevision;
 
   // Excludes the queued tombstones whose keys have been written again.
   int tombstoneCount;
@@ -31,6 +32,9 @@ final class EvidenceRows {
 
   void put(long hash, RootRecord record, byte[] encoded) {
     boolean isTombstone = record.isTombstone(hash);
+    if (KeyHash.getKind(hash) != KeyHash.EVIDENCE) {
+      newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
+    }
     records[KeyHash.getKind(hash)].put(hash, encoded);
     long stored = record.version() * 2 + (isTombstone ? 1 : 0);
     long previous = versions[KeyHash.getKind(hash)].put(hash, stored);

@@ -47,6 +47,11 @@ public final class EvidenceTable {
     return rows.newestTombstoneRevision;
   }
 
+  /** No fact key or function has a higher {@link #getVersion version} than this. */
+  public long getNewestDefinitionRevision() {
+    return rows.newestDefinitionRevision;
+  }
+
   /** Returns the revision that last wrote or deleted the key, or 0. */
   public long getVersion(long hash) {
     long stored = rows.versions[KeyHash.getKind(hash)].get(hash);

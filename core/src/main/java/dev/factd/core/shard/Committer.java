@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Limits;
@@ -15,9 +17,9 @@ import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkResponse;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -47,9 +49,7 @@ final class Committer {
   void receiveResults(WorkerSession session, ResultBatch batch) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
-    LongArrayList factHashes = new LongArrayList(batch.getResultsCount());
-    batch.getResultsList().forEach(result -> factHashes.add(result.getFactId()));
-    leader.store.getTable().prefetchAll(factHashes);
+    prefetchVersions(batch);
     for (Result result : batch.getResultsList()) {
       long now = leader.loop.getNanoTime();
       ActiveLease lease = leader.leases.findLive(batch.getTerm(), result.getCounter(), now);
@@ -78,6 +78,16 @@ final class Committer {
                 OUTCOME_DELAY_FACTOR
                     * Math.max(MIN_DELAY_UNIT_NANOS, leader.getFlushIntervalNanos())),
         () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
+  }
+
+  /** A new closure mostly has the keys of the stored one. */
+  private void prefetchVersions(ResultBatch batch) {
+    for (Result result : batch.getResultsList()) {
+      FactRecord record = leader.leases.findRecord(result.getCounter());
+      if (record != null) {
+        record.getListedClosure().prefetchVersions(leader.evidence);
+      }
+    }
   }
 
   private static boolean isCommit(Result result) {
@@ -156,7 +166,8 @@ final class Committer {
     }
     long computeNanos = 1000 * Math.clamp(result.getComputeMicros(), 0, MAX_COMPUTE_MICROS);
     task.function.recordComputeTime(computeNanos);
-    FactRecord stored = Objects.requireNonNull(leader.log.getLatest(task.hash));
+    FactRecord stored =
+        task.record != null ? task.record : Objects.requireNonNull(leader.log.getLatest(task.hash));
     if (leader.store.isCurrent(stored)) {
       leader.leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
       leader.tasks.remove(task);
@@ -219,12 +230,12 @@ final class Committer {
       addSegment(segmentId, encoding);
       builder.addSegment(segmentId);
       computation.addOwnEntries(builder);
-      encoding = builder.takeBytes();
+      closure = builder.takeClosure();
     }
     long version = leader.log.getNextVersion();
     boolean isUnchanged = stored.isCommitted() && stored.getValue().equals(value);
-    FactRecord.Commit commit =
-        new FactRecord.Commit(
+    RecordEncoder.Commit commit =
+        new RecordEncoder.Commit(
             version,
             isUnchanged ? stored.getValueVersion() : version,
             computation.getDepth(),
@@ -232,9 +243,9 @@ final class Committer {
             leader.term,
             counter,
             value,
-            encoding,
+            closure,
             computation.getInputRefs());
-    FactRecord record = stored.withCommit(commit, leader.writer);
+    FactRecord record = leader.encoder.commit(stored, commit);
     leader.log.writeFact(
         task.hash,
         record,
@@ -242,10 +253,27 @@ final class Committer {
             .setKeyBytes(record.getKey())
             .setRevision(revision)
             .setIsUnchanged(isUnchanged));
-    leader.finder.indexFact(task.hash, stored.getClosure(), record.getClosure());
+    if (!hasSameDependencies(stored, record, commit.inputs())) {
+      leader.finder.indexFact(task.hash, leader.expandClosure(stored), closure);
+    }
     task.lane.committedDepth = Math.max(task.lane.committedDepth, task.depth);
     commitCount++;
     return true;
+  }
+
+  /** Whether both commits need the same postings in the reverse index. */
+  private static boolean hasSameDependencies(
+      FactRecord stored, FactRecord next, List<InputRef> nextInputs) {
+    List<InputRef> storedInputs = stored.getInputs();
+    if (!stored.isCommitted() || storedInputs.size() != nextInputs.size()) {
+      return false;
+    }
+    for (int index = 0; index < nextInputs.size(); index++) {
+      if (storedInputs.get(index).getHash() != nextInputs.get(index).getHash()) {
+        return false;
+      }
+    }
+    return stored.getListedClosure().hasSameHashes(next.getListedClosure());
   }
 
   void addSegment(long segmentId, byte[] encoding) {

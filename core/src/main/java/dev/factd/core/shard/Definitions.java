@@ -32,7 +32,7 @@ final class Definitions {
       long definitionRevision = Math.max(revision, absorbRootRow(hash));
       FactRecord existing = leader.log.getLatest(hash);
       if (existing == null) {
-        writeDefinition(hash, FactRecord.create(definition, definitionRevision, leader.writer));
+        writeDefinition(hash, leader.encoder.create(hash, definition, definitionRevision));
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
         response.addConflictingKeys(definition.getKey());
@@ -78,8 +78,8 @@ final class Definitions {
       writeDefinition(
           hash,
           record == null
-              ? FactRecord.create(definition, row.valueVersion(), leader.writer)
-              : record.withDefinition(definition, row.valueVersion(), leader.writer));
+              ? leader.encoder.create(hash, definition, row.valueVersion())
+              : leader.encoder.redefine(record, definition, row.valueVersion()));
     } else if (record != null) {
       Notice.Builder notice =
           Notice.newBuilder()
@@ -87,7 +87,7 @@ final class Definitions {
               .setRevision(row.valueVersion())
               .setIsDeleted(true);
       replaceFact(hash, null, notice);
-      leader.finder.indexFact(hash, record.getClosure(), null);
+      leader.finder.indexFact(hash, leader.expandClosure(record), null);
     }
   }
 
@@ -101,7 +101,7 @@ final class Definitions {
 
   private void writeDefinition(long hash, FactRecord record) {
     replaceFact(hash, record, null);
-    leader.tasks.checkFact(hash, record, Lane.DEFINITION_CAUSE);
+    leader.tasks.checkFact(record, Lane.DEFINITION_CAUSE);
   }
 
   private void replaceFact(

@@ -42,10 +42,8 @@ final class FactInspector {
       leader.log.afterApplied(() -> explain(key, onResponse, onLeaderStop), onLeaderStop);
       return;
     }
-    FactRecord stored = leader.store.get(hash);
-    FactRecord record =
-        stored != null && stored.hasKey(key.getBytes(StandardCharsets.UTF_8)) ? stored : null;
-    LookupResult.Builder result = leader.lookups.describeFact(hash, record);
+    FactRecord record = leader.store.find(hash, key.getBytes(StandardCharsets.UTF_8));
+    LookupResult.Builder result = leader.lookups.describeFact(record);
     ExplainResponse.Builder response =
         ExplainResponse.newBuilder().setStatus(result.getStatus()).setShard(leader.shard);
     if (record != null) {
@@ -78,15 +76,15 @@ final class FactInspector {
               .setKey(input.getKeyText())
               .setVersion(input.getPublicVersion()));
     }
-    leader.closureBuilder.addClosure(record.getClosure());
+    record.addClosureTo(leader.closureBuilder);
     leader
         .store
         .getSegments()
         .visitSegments(
-            record.getClosure(),
+            record.getListedClosure(),
             new LongOpenHashSet()::add,
             (_, encoding) -> leader.closureBuilder.addClosure(new Closure(encoding, 0)));
-    Closure closure = new Closure(leader.closureBuilder.takeBytes(), 0);
+    Closure closure = leader.closureBuilder.takeClosure();
     ByteReader versions = closure.readVersions();
     List<VersionedKey> evidence = new ArrayList<>();
     for (int index = 0; index < closure.getEntryCount(); index++) {
@@ -178,7 +176,7 @@ final class FactInspector {
             ? LookupResult.newBuilder()
                 .setStatus(FactStatus.FACT_STATUS_STALE)
                 .setVersion(record.getVersion())
-            : leader.lookups.describeFact(hash, record);
+            : leader.lookups.describeFact(record);
     response.addFacts(
         ScannedFact.newBuilder().setDefinition(record.getDefinition()).setResult(result));
     return record.getBytes().length;

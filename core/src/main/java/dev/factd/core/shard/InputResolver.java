@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
@@ -12,7 +13,6 @@ import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
-import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,12 +44,15 @@ final class InputResolver {
     this.checkedNanos = leader.loop.getNanoTime();
   }
 
-  /** Starts to load the local copies of the first input facts into the cache. */
-  void prefetch(List<InputRef> inputs) {
-    for (int index = 0; index < inputs.size() && !readBatch.isFull(); index++) {
-      InputRef input = inputs.get(index);
-      if (input.isFact()) {
-        readBatch.add(leader.replica.host.getLocalStore(getShard(input)), input.getHash());
+  /** Starts to load the local copies of the records' first input facts into the cache. */
+  void prefetchInputs(List<FactRecord> records) {
+    for (FactRecord record : records) {
+      List<InputRef> inputs = record.getInputs();
+      for (int index = 0; index < inputs.size() && !readBatch.isFull(); index++) {
+        InputRef input = inputs.get(index);
+        if (input.isFact()) {
+          readBatch.add(leader.replica.host.getLocalStore(getShard(input)), input.getHash());
+        }
       }
     }
     readBatch.prefetch();
@@ -91,7 +94,7 @@ final class InputResolver {
 
   /** Logs the record's segments that this shard lacks. Returns false if {@code source} does too. */
   private boolean importSegments(FactRecord record, SegmentStore.Source source) {
-    Closure closure = record.getClosure();
+    Closure closure = record.getListedClosure();
     return closure.getSegmentCount() == 0
         || SegmentStore.visitSegments(
             closure,
@@ -156,7 +159,8 @@ final class InputResolver {
       }
       if (watch.status == InputStatus.INPUT_STATUS_VALID) {
         watches.remove(update.getHash());
-        watch.record = new FactRecord(update.getRecord().toByteArray());
+        watch.record =
+            new FactRecord(update.getHash(), update.getRecord().toByteArray(), Dictionary.EMPTY);
         watch.checkedRevision = message.getRevision();
         // A missing segment makes the record not current, so its tasks watch again.
         importSegments(watch.record, segmentId -> findSegment(message, segmentId));
@@ -223,6 +227,6 @@ final class InputResolver {
   }
 
   private int getShard(InputRef input) {
-    return Slots.getShard(input.getKey(), leader.replica.host.getShardCount());
+    return input.getShard(leader.replica.host.getShardCount());
   }
 }

@@ -1,8 +1,10 @@
 package dev.factd.core.shard;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +63,28 @@ final class Lane {
   void addTask(Task task, boolean isFirst) {
     ArrayDeque<Task> tasks =
         levels
-            .computeIfAbsent(
-                (long) task.depth << 32 | task.function.id,
-                _ -> new Level(task.function, new ArrayDeque<>(4)))
+            .computeIfAbsent(getLevelKey(task), _ -> new Level(task.function, new ArrayDeque<>(4)))
             .tasks();
     if (isFirst) {
       tasks.addFirst(task);
     } else {
       tasks.addLast(task);
+    }
+  }
+
+  private static long getLevelKey(Task task) {
+    return (long) task.depth << 32 | task.function.id;
+  }
+
+  /** Adds up to {@code count} tasks without a record that follow {@code task} in its level. */
+  void collectNextTasks(Task task, int count, List<Task> output) {
+    Level level = levels.get(getLevelKey(task));
+    if (level != null) {
+      for (Task next : Iterables.limit(level.tasks(), count)) {
+        if (next.state == Task.State.QUEUED && next.record == null) {
+          output.add(next);
+        }
+      }
     }
   }
 

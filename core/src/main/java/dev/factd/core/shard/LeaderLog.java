@@ -6,6 +6,7 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,25 @@ final class LeaderLog {
   @Nullable FactRecord getLatest(long hash) {
     PendingWrite pending = pendingWrites.get(hash);
     return pending != null ? pending.record() : leader.store.get(hash);
+  }
+
+  /**
+   * Like {@link #getLatest} for each hash, with overlapping cache misses, and ready for a check of
+   * the closures. Absent facts are left out.
+   */
+  List<FactRecord> getAllLatest(LongList hashes) {
+    leader.store.getTable().prefetchAll(hashes);
+    List<FactRecord> records = new ArrayList<>(hashes.size());
+    for (int index = 0; index < hashes.size(); index++) {
+      FactRecord record = getLatest(hashes.getLong(index));
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    for (FactRecord record : records) {
+      record.getListedClosure().prefetchVersions(leader.evidence);
+    }
+    return records;
   }
 
   boolean isPending(long hash) {

@@ -128,9 +128,8 @@ final class LeaderLookups {
       return false;
     }
     Call call = waiter.call;
-    FactRecord stored = leader.store.get(waiter.hash);
-    FactRecord record = stored != null && stored.hasKey(waiter.key) ? stored : null;
-    LookupResult.Builder result = describeFact(waiter.hash, record).setId(waiter.id);
+    FactRecord record = leader.store.find(waiter.hash, waiter.key);
+    LookupResult.Builder result = describeFact(record).setId(waiter.id);
     Task task = leader.tasks.get(waiter.hash);
     if (record != null && task != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
       leader.tasks.promote(task, call.mayWait ? Task.AWAITED : Task.RECENTLY_READ);
@@ -154,7 +153,7 @@ final class LeaderLookups {
   }
 
   /** Describes an applied record that is not pending, and gives it a task if it is stale. */
-  LookupResult.Builder describeFact(long hash, @Nullable FactRecord record) {
+  LookupResult.Builder describeFact(@Nullable FactRecord record) {
     LookupResult.Builder result = LookupResult.newBuilder();
     if (record == null) {
       return result.setStatus(FactStatus.FACT_STATUS_NOT_FOUND);
@@ -163,7 +162,7 @@ final class LeaderLookups {
     if (leader.store.isCurrent(record)) {
       return result.setStatus(FactStatus.FACT_STATUS_VALID).setValue(record.getValue());
     }
-    Task task = leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+    Task task = leader.tasks.checkFact(record, Lane.UNKNOWN_CAUSE);
     String failure = task == null ? null : task.getFailure();
     if (failure != null) {
       return result.setStatus(FactStatus.FACT_STATUS_FAILED).setMessage(failure);

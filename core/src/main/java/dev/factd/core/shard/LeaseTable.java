@@ -61,6 +61,11 @@ final class LeaseTable {
     return lease;
   }
 
+  @Nullable FactRecord findRecord(long counter) {
+    ActiveLease lease = leases.get(counter);
+    return lease == null ? null : lease.task.record;
+  }
+
   /** Returns why a lease ended without a commit, if that is still known. */
   @Nullable Outcome findEndCause(long term, long counter) {
     return term == leader.term ? endedLeases.get(counter) : null;
@@ -97,7 +102,12 @@ final class LeaseTable {
     worker.leasedBytes += lease.attachedBytes;
     leases.put(lease.counter, lease);
     task.lease = lease;
-    task.function.rotateOffers();
+    // A message costs far more than a lease, so under a backlog a worker gets its share at once.
+    if (task.priority != Task.NORMAL
+        || worker.unsentLeases.getLeasesCount()
+            >= task.lane.runningCount / task.function.workerCount) {
+      task.function.rotateOffers();
+    }
     leader.tasks.setState(task, Task.State.LEASED);
   }
 

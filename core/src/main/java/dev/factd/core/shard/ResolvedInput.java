@@ -24,7 +24,7 @@ record ResolvedInput(InputRef ref, long valueVersion, ByteString value, @Nullabl
     if (fact == null) {
       closure.addEvidence(ref);
     } else {
-      closure.addClosure(fact.getClosure());
+      fact.addClosureTo(closure);
     }
   }
 

@@ -2,8 +2,8 @@ package dev.factd.core.shard;
 
 import dev.factd.core.fact.Closure;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.PostingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +12,15 @@ import org.jspecify.annotations.Nullable;
  * new index when too many are obsolete. Only the leader has one.
  */
 final class ReverseIndex {
-  private static final int POSTINGS_PER_BUCKET = 24;
-
-  // Element 0 of a bucket is its posting count.
-  private long[][] buckets;
-  private long postingCount;
+  private final PostingTable postings;
   private long obsoleteCount;
 
   ReverseIndex(long expectedPostingCount) {
-    buckets = new long[(int) (expectedPostingCount / POSTINGS_PER_BUCKET) + 1][];
+    postings = new PostingTable(expectedPostingCount);
   }
 
   boolean isMostlyObsolete() {
-    return obsoleteCount > 100_000 && obsoleteCount > postingCount / 2;
+    return obsoleteCount > 100_000 && obsoleteCount > postings.getSize() / 2;
   }
 
   /**
@@ -60,41 +56,10 @@ final class ReverseIndex {
 
   /** Adds the tags of the owners whose closures may contain {@code keyHash} to {@code output}. */
   void collectOwnerTags(long keyHash, IntArrayList output) {
-    long[] bucket = buckets[getBucketIndex(keyHash)];
-    for (int index = 1; bucket != null && index <= bucket[0]; index++) {
-      if (KeyHash.getTag(bucket[index]) == KeyHash.getTag(keyHash)) {
-        output.add((int) bucket[index]);
-      }
-    }
+    postings.collectValues(KeyHash.getTag(keyHash), output);
   }
 
   private void addPosting(long keyHash, long ownerHash) {
-    if (++postingCount > 2L * POSTINGS_PER_BUCKET * buckets.length) {
-      long[][] previous = buckets;
-      buckets = new long[3 * previous.length][];
-      for (long[] bucket : previous) {
-        for (int index = 1; bucket != null && index <= bucket[0]; index++) {
-          insertPosting(bucket[index]);
-        }
-      }
-    }
-    insertPosting((keyHash & 0xFFFF_FFFF_0000_0000L) | ownerHash >>> 32);
-  }
-
-  private void insertPosting(long posting) {
-    int bucketIndex = getBucketIndex(posting);
-    long[] bucket = buckets[bucketIndex];
-    if (bucket == null) {
-      bucket = new long[8];
-      buckets[bucketIndex] = bucket;
-    } else if (bucket[0] + 1 == bucket.length) {
-      bucket = Arrays.copyOf(bucket, bucket.length + Math.max(8, bucket.length / 4));
-      buckets[bucketIndex] = bucket;
-    }
-    bucket[(int) ++bucket[0]] = posting;
-  }
-
-  private int getBucketIndex(long keyHash) {
-    return (int) (((keyHash >>> 32) * buckets.length) >>> 32);
+    postings.add(KeyHash.getTag(keyHash), KeyHash.getTag(ownerHash));
   }
 }

@@ -3,6 +3,7 @@ package dev.factd.core.shard;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   private static final int STEP_SIZE = 128;
+  private static final int LOAD_BATCH_SIZE = 16;
   private static final int MIN_WAITS_PER_TICK = 64;
   private static final int MIN_WAITING_LIMIT = 2048;
 
@@ -94,7 +96,10 @@ final class Scheduler {
       leader.log.afterApplied(() -> leader.tasks.wake(task), () -> {});
       return;
     }
-    FactRecord record = leader.store.get(task.hash);
+    if (task.record == null) {
+      loadRecords(task);
+    }
+    FactRecord record = task.record;
     if (record == null || leader.store.isCurrent(record)) {
       leader.tasks.remove(task);
       return;
@@ -107,7 +112,6 @@ final class Scheduler {
       leader.tasks.setAttempt(task, null);
     }
     List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
-    leader.inputs.prefetch(hints);
     List<ResolvedInput> inputs = resolveHints(task, hints, now);
     if (inputs == null) {
       return;
@@ -128,6 +132,25 @@ final class Scheduler {
     } else {
       leader.tasks.enqueue(task, true);
     }
+  }
+
+  /** Also loads the records of the tasks that start next, so that the cache misses overlap. */
+  private void loadRecords(Task task) {
+    List<Task> batch = new ArrayList<>(LOAD_BATCH_SIZE);
+    batch.add(task);
+    if (task.priority == Task.NORMAL && !task.isDemanded) {
+      task.lane.collectNextTasks(task, LOAD_BATCH_SIZE - 1, batch);
+    }
+    LongArrayList hashes = new LongArrayList(batch.size());
+    batch.forEach(member -> hashes.add(member.hash));
+    List<FactRecord> records = leader.log.getAllLatest(hashes);
+    int next = 0;
+    for (Task member : batch) {
+      if (next < records.size() && records.get(next).getHash() == member.hash) {
+        member.record = records.get(next++);
+      }
+    }
+    leader.inputs.prefetchInputs(records);
   }
 
   /** Returns the hints that are VALID, or null if the task now waits. */
@@ -191,7 +214,7 @@ final class Scheduler {
         return false;
       }
     }
-    Closure closure = record.getClosure();
+    Closure closure = leader.expandClosure(record);
     return closure.isEntryCurrent(computation.factHash(), leader.evidence)
         && closure.isEntryCurrent(computation.functionHash(), leader.evidence);
   }

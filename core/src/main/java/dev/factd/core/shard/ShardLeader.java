@@ -2,9 +2,12 @@ package dev.factd.core.shard;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.Outbox;
+import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.table.ByteWriter;
@@ -54,6 +57,7 @@ public final class ShardLeader {
   final ClosureBuilder closureBuilder = new ClosureBuilder();
   final RepairQueue queue = new RepairQueue();
   final LeaderLog log;
+  final RecordEncoder encoder;
   final TaskTable tasks;
   final StaleFinder finder;
   final Definitions definitions;
@@ -84,6 +88,7 @@ public final class ShardLeader {
     this.random = new SplittableRandom(randomSeed);
     this.tickNanos = loop.getNanoTime();
     log = new LeaderLog(this, store.getOutbox().getLastVersion());
+    encoder = new RecordEncoder(store.getDictionary(), word -> log.openEntry().addWord(word));
     tasks = new TaskTable(this);
     finder = new StaleFinder(this);
     definitions = new Definitions(this);
@@ -131,6 +136,12 @@ public final class ShardLeader {
     if (!isStopped) {
       action.run();
     }
+  }
+
+  /** Returns the record's whole closure. {@code closureBuilder} must be empty. */
+  Closure expandClosure(FactRecord record) {
+    record.addClosureTo(closureBuilder);
+    return closureBuilder.takeClosure();
   }
 
   /** Returns the time of the last tick, for uses that need no better. */

@@ -152,9 +152,8 @@ final class StaleFinder {
     for (int index = 0; index < count; index++) {
       facts.collectByTag(job.candidateTags.popInt(), hashes);
     }
-    facts.prefetchAll(hashes);
-    for (int index = 0; index < hashes.size(); index++) {
-      leader.tasks.checkFact(hashes.getLong(index), job.cause);
+    for (FactRecord record : leader.log.getAllLatest(hashes)) {
+      leader.tasks.checkFact(record, job.cause);
     }
     return count;
   }
@@ -175,7 +174,10 @@ final class StaleFinder {
     }
     if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
       leader.definitions.absorbRootRow(keyHash);
-      leader.tasks.checkFact(keyHash, job.cause);
+      FactRecord record = leader.log.getLatest(keyHash);
+      if (record != null) {
+        leader.tasks.checkFact(record, job.cause);
+      }
     }
     factIndex.collectOwnerTags(keyHash, job.candidateTags);
     IntArrayList segmentTags = new IntArrayList();
@@ -216,8 +218,7 @@ final class StaleFinder {
       }
       case FACTS -> {
         scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE, page);
-        leader.store.getTable().prefetchAll(page);
-        page.forEach(this::scanFact);
+        leader.log.getAllLatest(page).forEach(this::scanFact);
       }
       case DONE -> throw new IllegalStateException("no scan is running");
     }
@@ -231,16 +232,13 @@ final class StaleFinder {
     }
   }
 
-  private void scanFact(long hash) {
-    FactRecord record = leader.log.getLatest(hash);
-    if (record == null) {
-      return;
-    }
-    indexFact(hash, null, record.getClosure());
+  private void scanFact(FactRecord record) {
+    long hash = record.getHash();
+    indexFact(hash, null, leader.expandClosure(record));
     Task task = leader.tasks.get(hash);
     if (task != null && task.attempt != null) {
       indexFact(hash, null, task.attempt.closure);
     }
-    leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+    leader.tasks.checkFact(record, Lane.UNKNOWN_CAUSE);
   }
 }

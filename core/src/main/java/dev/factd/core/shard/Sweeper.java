@@ -42,7 +42,7 @@ final class Sweeper {
     isRunning = true;
     for (ActiveLease lease : leader.leases.copyAll()) {
       lease.computation.addTo(leader.closureBuilder);
-      lease.isSuperseded |= isAffected(new Closure(leader.closureBuilder.takeBytes(), 0));
+      lease.isSuperseded |= isAffected(leader.closureBuilder.takeClosure());
     }
     LongArrayList staleHashes = new LongArrayList();
     leader.tasks.getAll().forEach(task -> staleHashes.add(task.hash));
@@ -53,8 +53,12 @@ final class Sweeper {
     for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
       FactRecord record = leader.log.getLatest(hash);
-      if (record != null && !record.hasStaleMark() && isAffected(record.getClosure())) {
+      if (record != null && !record.hasStaleMark() && isAffected(leader.expandClosure(record))) {
         leader.log.writeFact(hash, record.withStaleMark(), null);
+        Task task = leader.tasks.get(hash);
+        if (task != null) {
+          task.record = null;
+        }
       }
     }
     if (hashes.isEmpty()) {

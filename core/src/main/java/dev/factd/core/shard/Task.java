@@ -1,6 +1,7 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -57,6 +58,9 @@ final class Task {
   State state = State.DONE;
   int priority;
   int supersededCount;
+
+  /** The fact's latest record, from shortly before the task first starts. */
+  @Nullable FactRecord record;
 
   /** Replaces the inputs of the stored record as the guess for the next run. */
   @Nullable List<InputRef> hints;

@@ -37,21 +37,12 @@ final class TaskTable {
     return tasks.values();
   }
 
-  /** Makes sure that the fact has a task if it is stale. {@code cause} may have changed it. */
-  void checkFact(long hash, long cause) {
-    Task task = tasks.get(hash);
-    if (task != null) {
-      recheckTask(task, cause);
-      return;
-    }
-    FactRecord record = leader.log.getLatest(hash);
-    if (record != null && !leader.store.isCurrent(record)) {
-      createTask(hash, record, cause);
-    }
-  }
-
-  /** Like {@link #checkFact(long, long)}, for the fact's latest record. Returns its task. */
-  @Nullable Task checkFact(long hash, FactRecord record, long cause) {
+  /**
+   * Makes sure that the fact has a task if its latest {@code record} is stale, and returns the
+   * task. {@code cause} may have changed it.
+   */
+  @Nullable Task checkFact(FactRecord record, long cause) {
+    long hash = record.getHash();
     Task task = tasks.get(hash);
     if (task != null) {
       recheckTask(task, cause);
@@ -71,8 +62,7 @@ final class TaskTable {
   }
 
   private Task createTask(long hash, FactRecord record, long cause) {
-    long changedKey =
-        cause == Lane.UNKNOWN_CAUSE ? record.getClosure().findChangedEntry(leader.evidence) : 0;
+    long changedKey = cause == Lane.UNKNOWN_CAUSE ? record.findChangedEntry(leader.evidence) : 0;
     Lane lane = leader.queue.getLane(changedKey != 0 ? changedKey : cause);
     FunctionState function = leader.workers.getFunction(record);
     Task task = new Task(hash, function, record.getDepth(), lane, leader.getTickNanos());
@@ -93,6 +83,7 @@ final class TaskTable {
     setAttempt(task, null);
     setState(task, Task.State.DONE);
     task.watches = null;
+    task.record = null;
     task.function.staleCount--;
     task.lane.taskCount--;
     tasks.remove(task.hash);
@@ -148,7 +139,7 @@ final class TaskTable {
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
   Task.Attempt recordAttempt(Task task, Computation computation, LongSet requiredInputs) {
     computation.addTo(leader.closureBuilder);
-    Closure closure = new Closure(leader.closureBuilder.takeBytes(), 0);
+    Closure closure = leader.closureBuilder.takeClosure();
     Task.Attempt attempt = new Task.Attempt(closure, requiredInputs);
     if (task.attempt != null) {
       attempt.count = task.attempt.count;

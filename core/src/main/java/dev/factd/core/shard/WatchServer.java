@@ -1,7 +1,9 @@
 package dev.factd.core.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.ShardMessage;
@@ -32,6 +34,8 @@ final class WatchServer {
   }
 
   private final ShardLeader leader;
+  // The receiver lacks this shard's dictionary.
+  private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
 
   // Least recently refreshed first.
   private final Long2ObjectLinkedOpenHashMap<Registration> registrations =
@@ -98,8 +102,7 @@ final class WatchServer {
   }
 
   private void sendStatus(long hash, Registration registration, int[] shards) {
-    FactRecord stored = leader.store.get(hash);
-    FactRecord record = stored != null && stored.hasKey(registration.key) ? stored : null;
+    FactRecord record = leader.store.find(hash, registration.key);
     for (int shard : shards) {
       ShardMessage.Builder draft =
           leader.mail.openDraft(shard, record == null ? 0 : record.getBytes().length);
@@ -116,7 +119,7 @@ final class WatchServer {
         attachRecord(record, update, draft);
         registration.shards.remove(shard);
       } else {
-        describeRepair(hash, record, registration.priority, update);
+        describeRepair(record, registration.priority, update);
       }
       draft.addUpdates(update);
     }
@@ -129,13 +132,13 @@ final class WatchServer {
       FactRecord record, WatchUpdate.Builder update, ShardMessage.Builder draft) {
     update
         .setStatus(InputStatus.INPUT_STATUS_VALID)
-        .setRecord(UnsafeByteOperations.unsafeWrap(record.getBytes()));
-    if (record.getClosure().getSegmentCount() > 0) {
+        .setRecord(UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes()));
+    if (record.getListedClosure().getSegmentCount() > 0) {
       leader
           .store
           .getSegments()
           .visitSegments(
-              record.getClosure(),
+              record.getListedClosure(),
               segmentId -> !draft.containsSegments(segmentId),
               (segmentId, encoding) -> {
                 leader.mail.addDraftBytes(encoding.length);
@@ -144,9 +147,8 @@ final class WatchServer {
     }
   }
 
-  private void describeRepair(
-      long hash, FactRecord record, int priority, WatchUpdate.Builder update) {
-    Task task = leader.tasks.checkFact(hash, record, Lane.UNKNOWN_CAUSE);
+  private void describeRepair(FactRecord record, int priority, WatchUpdate.Builder update) {
+    Task task = leader.tasks.checkFact(record, Lane.UNKNOWN_CAUSE);
     if (task == null) {
       return;
     }

@@ -60,6 +60,14 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, position);
   }
 
+  /** Reads {@code count} bytes that have no length, and returns them after {@code prefix}. */
+  public byte[] readRawAfter(byte[] prefix, int count) {
+    int start = skip(count);
+    byte[] result = Arrays.copyOf(prefix, prefix.length + count);
+    System.arraycopy(bytes, start, result, prefix.length, count);
+    return result;
+  }
+
   public ByteString readSlice() {
     int count = readInt();
     return UnsafeByteOperations.unsafeWrap(bytes, skip(count), count);

@@ -1,15 +1,21 @@
 package dev.factd.core.table;
 
+import static dev.factd.core.table.NativeMemory.ALL;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,25 +25,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordHeap {
   private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
-  private static final int PAGE_BITS = 16;
-  private static final int PAGE_BYTES = 1 << PAGE_BITS;
+  private static final int PAGE_BYTES = 1 << 16;
+  private static final int MAX_PREFETCH_BYTES = 192;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
   private static final int MAX_CELL_BYTES = 8192;
 
-  // A handle holds the length above this bit, and the page and offset below it. A larger array
+  // A handle holds the length above this bit, and the address below it. A larger array
   // stays on the Java heap: its handle is negative, and holds an index in largeArrays.
   private static final int LENGTH_SHIFT = 48;
 
   private static final class Page {
-    final int index;
+    final long address;
     int cellBytes;
     int liveCount;
     int unusedOffset;
     // The offset of the first freed cell, which holds that of the next; -1 ends the list.
     int freeOffset;
 
-    Page(int index) {
-      this.index = index;
+    Page(long address) {
+      this.address = address;
     }
 
     boolean isFull() {
@@ -50,17 +56,19 @@ final class RecordHeap {
     @Nullable Page currentPage;
   }
 
-  private final List<Page> pages = new ArrayList<>();
+  private final Arena arena = Arena.ofAuto();
+  // The pages of each allocation, by its address.
+  private final TreeMap<Long, Page[]> allocations = new TreeMap<>();
   private final List<Page> emptyPages = new ArrayList<>();
   private final SizeClass[] sizeClasses = new SizeClass[MAX_CELL_BYTES / 8 + 1];
   private final IntArrayList freeLargeIndexes = new IntArrayList();
-  private volatile MemorySegment[] memory = new MemorySegment[4];
   private volatile byte[][] largeArrays = new byte[4][];
+  private int pageCount;
   private int largeCount;
   private long largeBytes;
 
   long getMemoryBytes() {
-    return (long) pages.size() * PAGE_BYTES + largeBytes;
+    return (long) pageCount * PAGE_BYTES + largeBytes;
   }
 
   /** Copies a non-empty array, and returns its non-zero handle. */
@@ -69,17 +77,15 @@ final class RecordHeap {
       return storeLarge(Arrays.copyOfRange(source, offset, offset + length));
     }
     Page page = findPage(getCellBytes(length));
-    MemorySegment segment = memory[page.index];
     int cell = page.freeOffset;
     if (cell >= 0) {
-      page.freeOffset = segment.get(ValueLayout.JAVA_INT, cell);
+      page.freeOffset = ALL.get(ValueLayout.JAVA_INT, page.address + cell);
     } else {
       cell = page.unusedOffset;
       page.unusedOffset += page.cellBytes;
     }
     page.liveCount++;
-    MemorySegment.copy(source, offset, segment, ValueLayout.JAVA_BYTE, cell, length);
-    return (long) length << LENGTH_SHIFT | (long) page.index << PAGE_BITS | cell;
+    return overwrite(page.address + cell, source, offset, length);
   }
 
   /** Whether {@link #overwrite} can put an array of this length in the handle's cell. */
@@ -89,9 +95,13 @@ final class RecordHeap {
 
   /** Reuses a cell, which saves a cache miss, and returns its new handle. */
   long overwrite(long handle, byte[] source, int offset, int length) {
-    MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
-    MemorySegment.copy(source, offset, segment, ValueLayout.JAVA_BYTE, handle % PAGE_BYTES, length);
-    return (long) length << LENGTH_SHIFT | (handle & ((1L << LENGTH_SHIFT) - 1));
+    MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, getAddress(handle), length);
+    Reference.reachabilityFence(arena);
+    return (long) length << LENGTH_SHIFT | getAddress(handle);
+  }
+
+  private static long getAddress(long handle) {
+    return handle & ((1L << LENGTH_SHIFT) - 1);
   }
 
   /** The caller must not modify the result. */
@@ -100,19 +110,25 @@ final class RecordHeap {
       return largeArrays[(int) handle];
     }
     byte[] bytes = new byte[(int) (handle >>> LENGTH_SHIFT)];
-    MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
-    MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, handle % PAGE_BYTES, bytes, 0, bytes.length);
+    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), bytes, 0, bytes.length);
+    Reference.reachabilityFence(arena);
     return bytes;
   }
 
-  /** Starts to load the first cache lines of a record. */
-  void prefetch(long handle) {
-    if (handle > 0) {
-      MemorySegment segment = memory[(int) (handle >>> PAGE_BITS)];
-      long start = handle % PAGE_BYTES;
-      long last = start + Math.min(handle >>> LENGTH_SHIFT, 512) - 1;
-      for (long offset = start; offset < last + 64; offset += 64) {
-        byte _ = (byte) BYTES.getOpaque(segment, Math.min(offset, last));
+  /**
+   * Starts to load the first cache lines of records whose heaps the caller keeps reachable. The
+   * loop is short, so that many of its misses overlap.
+   */
+  static void prefetch(long[] handles, int count) {
+    for (int index = 0; index < count; index++) {
+      long handle = handles[index];
+      if (handle > 0) {
+        long first = getAddress(handle);
+        long last = first + Math.min(handle >>> LENGTH_SHIFT, MAX_PREFETCH_BYTES) - 1;
+        byte _ = (byte) BYTES.getOpaque(ALL, first);
+        byte _ = (byte) BYTES.getOpaque(ALL, Math.min(first + 64, last));
+        byte _ = (byte) BYTES.getOpaque(ALL, Math.min(first + 128, last));
+        byte _ = (byte) BYTES.getOpaque(ALL, last);
       }
     }
   }
@@ -124,12 +140,14 @@ final class RecordHeap {
       freeLargeIndexes.push((int) handle);
       return;
     }
-    Page page = pages.get((int) (handle >>> PAGE_BITS));
+    long address = getAddress(handle);
+    Page[] pages = Objects.requireNonNull(allocations.floorEntry(address)).getValue();
+    Page page = pages[(int) ((address - pages[0].address) / PAGE_BYTES)];
     SizeClass sizeClass = sizeClasses[page.cellBytes / 8];
     boolean wasFull = page.isFull();
-    int cell = (int) (handle % PAGE_BYTES);
-    memory[page.index].set(ValueLayout.JAVA_INT, cell, page.freeOffset);
-    page.freeOffset = cell;
+    ALL.set(ValueLayout.JAVA_INT, address, page.freeOffset);
+    Reference.reachabilityFence(arena);
+    page.freeOffset = (int) (address - page.address);
     page.liveCount--;
     if (page == sizeClass.currentPage) {
       return;
@@ -166,17 +184,12 @@ final class RecordHeap {
 
   private Page takeEmptyPage(int cellBytes) {
     if (emptyPages.isEmpty()) {
-      int count = Math.clamp(pages.size() / 8, 1, MAX_PAGES_PER_ALLOCATION);
-      MemorySegment block = Arena.ofAuto().allocate((long) count * PAGE_BYTES, Long.BYTES);
-      if (pages.size() + count > memory.length) {
-        memory = Arrays.copyOf(memory, 2 * (pages.size() + count));
-      }
-      MemorySegment[] segments = memory;
-      for (int index = 0; index < count; index++) {
-        segments[pages.size()] = block.asSlice((long) index * PAGE_BYTES, PAGE_BYTES);
-        pages.add(new Page(pages.size()));
-        emptyPages.add(pages.getLast());
-      }
+      Page[] pages = new Page[Math.clamp(pageCount / 8, 1, MAX_PAGES_PER_ALLOCATION)];
+      long address = arena.allocate((long) pages.length * PAGE_BYTES, 64).address();
+      Arrays.setAll(pages, index -> new Page(address + (long) index * PAGE_BYTES));
+      allocations.put(address, pages);
+      Collections.addAll(emptyPages, pages);
+      pageCount += pages.length;
     }
     Page page = emptyPages.removeLast();
     page.cellBytes = cellBytes;

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,24 +65,32 @@ public final class RecordTable {
     }
   }
 
-  /** The first pass over a batch of reads; see {@link LongTable#prefetch}. */
+  /** See {@link LongTable#prefetch}. */
   public void prefetchSlot(long hash) {
     handles.prefetch(hash);
   }
 
-  /** The second pass over a batch of reads. */
-  public void prefetchRecord(long hash) {
-    heap.prefetch(handles.get(hash));
+  /** Starts to load the records of a batch that fits in the cache. */
+  public void prefetchAll(LongList hashes) {
+    long[] batch = hashes.toLongArray();
+    for (long hash : batch) {
+      prefetchSlot(hash);
+    }
+    Arrays.setAll(batch, index -> handles.get(batch[index]));
+    RecordHeap.prefetch(batch, batch.length);
+    Reference.reachabilityFence(this);
   }
 
-  /** Both passes, for a batch that fits in the cache. */
-  public void prefetchAll(LongList hashes) {
-    for (int index = 0; index < hashes.size(); index++) {
-      prefetchSlot(hashes.getLong(index));
+  /** Like the instance method, with a table for each hash. It overwrites {@code hashes}. */
+  public static void prefetchAll(RecordTable[] tables, long[] hashes, int count) {
+    for (int index = 0; index < count; index++) {
+      tables[index].prefetchSlot(hashes[index]);
     }
-    for (int index = 0; index < hashes.size(); index++) {
-      prefetchRecord(hashes.getLong(index));
+    for (int index = 0; index < count; index++) {
+      hashes[index] = tables[index].handles.get(hashes[index]);
     }
+    RecordHeap.prefetch(hashes, count);
+    Reference.reachabilityFence(tables);
   }
 
   private byte @Nullable [] load(long hash) {

@@ -5,52 +5,56 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
-import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.constraints.AlphaChars;
+import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
 
 class FactRecordTest {
-  private final ByteWriter writer = new ByteWriter();
+  private static final long HASH = KeyHash.of(KeyHash.FACT, "quote/1");
 
-  @Property(seed = "1")
+  private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, _ -> {});
+
+  @Property(tries = 5000, seed = "1")
   void commitSurvivesEncodingAndRedefinition(
-      @ForAll @AlphaChars String key,
+      @ForAll @Chars({'a', 'é', '/', ':', '0', '1', '9'}) @StringLength(max = 24) String key,
       @ForAll byte[] value,
       @ForAll @LongRange(min = 1, max = 1L << 60) long version,
       @ForAll boolean isAbsent) {
     Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
-    InputRef input =
-        InputRef.of(KeyHash.EVIDENCE, "rate".getBytes(StandardCharsets.UTF_8))
-            .withVersion(version, isAbsent);
-    ClosureBuilder closure = new ClosureBuilder();
-    closure.addEntry(input.getHash(), version);
-    FactRecord.Commit commit =
-        new FactRecord.Commit(
-            version,
-            1,
-            2,
-            3,
-            4,
-            5,
-            ByteString.copyFrom(value),
-            closure.takeBytes(),
-            List.of(input));
+    List<InputRef> inputs =
+        List.of(
+            createInput(KeyHash.EVIDENCE, key).withVersion(version, isAbsent),
+            createInput(KeyHash.FACT, "cost/" + version).withVersion(8, false),
+            createInput(KeyHash.FACT, "in a segment").withVersion(9, false));
+    ClosureBuilder builder = new ClosureBuilder();
+    builder.addEvidence(inputs.getFirst());
+    builder.addEntry(inputs.get(1).getHash(), version);
+    builder.addEntry(HASH, 0);
+    builder.addEntry(KeyHash.of(KeyHash.FACT, "indirect input"), 10);
+    builder.addEntry(KeyHash.of(KeyHash.FUNCTION, "price"), 11);
+    builder.addEntry(KeyHash.of(KeyHash.FUNCTION, "cost"), 0);
+    builder.addSegment(KeyHash.of(KeyHash.SEGMENT, "wide"));
+    byte[] closure = builder.takeBytes();
+    RecordEncoder.Commit commit =
+        new RecordEncoder.Commit(
+            version, 1, 2, 3, 4, 5, ByteString.copyFrom(value), new Closure(closure, 0), inputs);
     Definition redefinition = definition.toBuilder().setFunction("discount").build();
 
     FactRecord record =
-        FactRecord.create(definition, 6, writer)
-            .withCommit(commit, writer)
-            .withDefinition(redefinition, 7, writer);
+        encoder.redefine(
+            encoder.commit(encoder.create(HASH, definition, 6), commit), redefinition, 7);
 
     assertThat(record.getDefinition()).isEqualTo(redefinition);
     assertThat(record.hasStaleMark()).isTrue();
@@ -66,8 +70,36 @@ class FactRecordTest {
               record.getDefinitionRevision()
             })
         .containsExactly(version, 1, 2, 3, 4, 5, 7);
-    assertThat(record.getInputs()).usingRecursiveComparison().isEqualTo(List.of(input));
-    assertThat(record.getClosure().findEntry(input.getHash())).isZero();
+    assertThat(record.getInputs()).usingRecursiveComparison().isEqualTo(inputs);
+    assertThat(record.getListedClosure().getEntryCount()).isEqualTo(2);
+    record.addClosureTo(builder);
+    assertThat(builder.takeBytes()).isEqualTo(closure);
+    byte[] copy = new RecordEncoder(Dictionary.EMPTY, null).copyResult(record).getBytes();
+    new FactRecord(HASH, copy, Dictionary.EMPTY).addClosureTo(builder);
+    assertThat(builder.takeBytes()).isEqualTo(closure);
+  }
+
+  @Example
+  void keysSurviveAFullDictionary() {
+    List<byte[]> words = new ArrayList<>();
+    RecordEncoder loggingEncoder = new RecordEncoder(Dictionary.EMPTY, words::add);
+    Map<String, byte[]> encodings = new HashMap<>();
+    for (int index = 0; index < 5000; index++) {
+      String key = Character.toString(0x4E00 + index) + "/" + "9".repeat(index % 22);
+      Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
+      encodings.put(key, loggingEncoder.create(HASH, definition, 0).getBytes());
+    }
+    Dictionary dictionary =
+        words.stream().reduce(Dictionary.EMPTY, Dictionary::withWord, (a, _) -> a);
+
+    assertThat(dictionary.getSize()).isEqualTo(4096);
+    encodings.forEach(
+        (key, bytes) ->
+            assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));
+  }
+
+  private static InputRef createInput(int kind, String key) {
+    return InputRef.of(kind, key.getBytes(StandardCharsets.UTF_8));
   }
 
   @Property(seed = "2")
@@ -94,7 +126,8 @@ class FactRecordTest {
 
   @Property(tries = 20_000, seed = "3")
   void arbitraryBytesDecodeOrAreOutOfBounds(@ForAll @Size(max = 60) byte[] bytes) {
-    Throwable error = catchThrowable(() -> new FactRecord(bytes).getInputs());
+    Throwable error =
+        catchThrowable(() -> new FactRecord(HASH, bytes, Dictionary.EMPTY).getInputs());
 
     assertThat(error == null || error instanceof IndexOutOfBoundsException)
         .as("%s", error)
