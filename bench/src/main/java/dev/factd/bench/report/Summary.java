@@ -43,7 +43,7 @@ final class Summary {
     summary.appendLine(
         report,
         "violations {violation_count}, converged {converged}, checked {checked_operation_count}"
-            + " of {operation_count} operations");
+            + " of {operation_count} operations, elections {election_count}");
     return summary.text.toString();
   }
 

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 
 /** Runs a workload from the start of the cluster to the report, on the calling thread. */
@@ -74,7 +75,7 @@ public final class BenchRunner {
     boolean isConverged;
     try (run) {
       startProcesses();
-      loadGraph();
+      long startTermSum = loadGraph().sumTerms();
       if (run.getOptions().isPeak) {
         figures.set("peak", new PeakPhases(run).runPhases());
       } else {
@@ -84,7 +85,10 @@ public final class BenchRunner {
             .withObjectProperty("servers")
             .put("measurement_cpu_s", Figures.round(run.sumServerCpuSeconds() - startCpuSeconds));
       }
-      isConverged = waitUntilConverged();
+      Optional<ClusterProgress> progress = waitUntilConverged();
+      figures.put(
+          "election_count", progress.map(end -> end.sumTerms() - startTermSum).orElse(null));
+      isConverged = progress.isPresent();
       isConverged &= FinalStateReader.recordFinalState(run);
       putResourceUsage();
       run.getParticipants().finishAll();
@@ -120,7 +124,7 @@ public final class BenchRunner {
     run.getParticipants().startAll();
   }
 
-  private void loadGraph() throws InterruptedException, TimeoutException {
+  private ClusterProgress loadGraph() throws InterruptedException, TimeoutException {
     int factCount = run.getGraph().getFactCount();
     run.printProgress("loading %,d facts", factCount);
     long startNanos = System.nanoTime();
@@ -132,16 +136,15 @@ public final class BenchRunner {
         .put("fact_count", factCount)
         .put("duration_s", Figures.round(seconds))
         .put("commits_per_s", Figures.divide(factCount, seconds));
-    run.getMonitor().waitUntilConverged("load");
+    return run.getMonitor().waitUntilConverged("load");
   }
 
-  private boolean waitUntilConverged() throws InterruptedException {
+  private Optional<ClusterProgress> waitUntilConverged() throws InterruptedException {
     try {
-      run.getMonitor().waitUntilConverged("convergence");
-      return true;
+      return Optional.of(run.getMonitor().waitUntilConverged("convergence"));
     } catch (TimeoutException e) {
       run.printProgress("%s", e.getMessage());
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -42,6 +42,12 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
     return !leaders.isEmpty() && leaders.size() == getTopology().getShardsCount();
   }
 
+  /** Each election adds 1 to this sum over all groups. It requires {@link #hasAllLeaders}. */
+  long sumTerms() {
+    return nodes.stream().mapToLong(node -> node.getRoot().getTerm()).max().orElse(0)
+        + leaders.stream().mapToLong(shard -> shard.getReplica().getTerm()).sum();
+  }
+
   long sumFacts() {
     return leaders.stream().mapToLong(ShardStatus::getFactCount).sum();
   }

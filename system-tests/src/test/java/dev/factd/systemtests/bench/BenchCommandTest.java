@@ -47,6 +47,7 @@ class BenchCommandTest {
             });
     assertThat(report.at("/churns/0/write_count").asInt()).isEqualTo(150);
     assertThat(report.at("/faults/0/rejoin_ms").asDouble()).isPositive();
+    assertThat(report.get("election_count").asInt()).as("the root leader was killed").isPositive();
     assertThat(report.get("timeline")).hasSize(15);
     assertThat(directory.resolve("report.html")).content().contains("\"name\":\"smoke\"");
   }
