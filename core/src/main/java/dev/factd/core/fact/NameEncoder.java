@@ -14,8 +14,10 @@ final class NameEncoder {
   private static final int MAX_WORD_BYTES = 256;
   private static final int MAX_DIGIT_COUNT = 18;
 
+  @SuppressWarnings("UndefinedEquals") // The strategy compares contents.
   private final Object2IntOpenCustomHashMap<byte[]> ids =
       new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
   private final @Nullable Consumer<byte[]> onNewWord;
   private Dictionary dictionary;
 

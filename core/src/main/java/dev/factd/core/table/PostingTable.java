@@ -13,6 +13,7 @@ import java.lang.ref.Reference;
  * posting, so it waits for no cache miss, and the table grows by splitting one bucket at a time
  * (linear hashing). One thread uses it.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class PostingTable {
   private static final int POSTINGS_PER_BUCKET = 192;
   // A chunk is aligned to its size. It holds the address of the bucket's previous chunk, or 0, and

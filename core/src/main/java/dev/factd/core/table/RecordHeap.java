@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * any cell size. One thread writes. A concurrent read of a freed handle is memory-safe, but its
  * result is arbitrary.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 final class RecordHeap {
   private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
   private static final int PAGE_BYTES = 1 << 16;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A map from key hashes to non-empty byte arrays, with one writer thread and concurrent readers.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
   private static final byte[] ABSENT = new byte[0];
 
