@@ -1,7 +1,9 @@
 package dev.factd.simulation;
 
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static java.util.stream.Collectors.joining;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Operator;
 import dev.factd.simulation.client.Workload;
@@ -28,24 +30,27 @@ public final class Simulation {
   private Simulation() {}
 
   /** Throws an {@link AssertionError} that names the replay command if the seed fails. */
-  public static Summary runSeed(long seed, TraceLevel traceLevel) {
+  public static Summary runSeed(long seed, List<BarrierMode> barrierModes, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runPhases(scheduler, seed % 3 == 0);
+      return runPhases(scheduler, seed % 3 == 0, barrierModes);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
-          "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API"
+          "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --barrier %s --trace API"
               .formatted(
                   seed,
                   scheduler.getTimeNanos() / Scheduler.MILLISECOND,
                   error instanceof Invariant.Violation ? error.getMessage() : error,
-                  seed),
+                  seed,
+                  barrierModes.stream().map(BarrierMode::toString).collect(joining(","))),
           error);
     }
   }
 
-  private static Summary runPhases(Scheduler scheduler, boolean hasMembershipChanges) {
-    ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
+  private static Summary runPhases(
+      Scheduler scheduler, boolean hasMembershipChanges, List<BarrierMode> barrierModes) {
+    ClusterSettings settings =
+        ClusterSettings.drawSettings(scheduler, hasMembershipChanges, barrierModes);
     RandomGraph.Shape shape = scheduler.drawElement(List.of(RandomGraph.Shape.values()));
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();

@@ -1,5 +1,6 @@
 package dev.factd.simulation;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,12 @@ public final class SimulationCommand implements Callable<Integer> {
       names = "--failure-pattern",
       description = "Reports only the failures whose message contains this regular expression.")
   private Pattern failurePattern = Pattern.compile("");
+
+  @Option(
+      names = "--barrier",
+      split = ",",
+      description = "Each run of a node draws one of the given modes: ${COMPLETION-CANDIDATES}.")
+  private List<BarrierMode> barrierModes = List.of(BarrierMode.QUORUM);
 
   @Option(names = "--trace", description = "Prints events: ${COMPLETION-CANDIDATES}.")
   private Scheduler.TraceLevel traceLevel = Scheduler.TraceLevel.NONE;
@@ -78,7 +85,7 @@ public final class SimulationCommand implements Callable<Integer> {
       return;
     }
     try {
-      summaries.add(Simulation.runSeed(seed, traceLevel));
+      summaries.add(Simulation.runSeed(seed, barrierModes, traceLevel));
     } catch (AssertionError failure) {
       if (!failurePattern.matcher(String.valueOf(failure.getMessage())).find()) {
         return;

@@ -10,9 +10,11 @@ import dev.factd.bench.workload.Event;
 import dev.factd.bench.workload.Workload;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -75,6 +77,13 @@ public final class VerifyCommand implements Callable<Integer> {
   private List<FaultType> faultTypes = List.of(FaultType.values());
 
   @Option(
+      names = "--server-option",
+      paramLabel = "FLAG",
+      description =
+          "A flag for every node, as in --server-option=--barrier=read-index. Repeatable.")
+  private List<String> serverArguments = new ArrayList<>();
+
+  @Option(
       names = "--work-directory",
       paramLabel = "DIR",
       description = "Where to create the run's directory, which remains only after a failure.")
@@ -86,7 +95,8 @@ public final class VerifyCommand implements Callable<Integer> {
     Workload workload = VerifyWorkload.createWorkload(seed, durationSeconds, validateCluster());
     BenchOptions options = new BenchOptions();
     options.warmupSeconds = 0;
-    options.serverArguments = SERVER_ARGUMENTS;
+    options.serverArguments =
+        Stream.concat(SERVER_ARGUMENTS.stream(), serverArguments.stream()).toList();
     if (workDirectory != null) {
       options.workDirectory = workDirectory;
     }

@@ -24,7 +24,8 @@ public record NodeConfig(
     long outboxQuotaBytes,
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
-    Set<Integer> survivorIds) {
+    Set<Integer> survivorIds,
+    BarrierMode barrierMode) {
   public static final long DEFAULT_OUTBOX_QUOTA_BYTES = 1L << 30;
   public static final long DEFAULT_SWEEP_INTERVAL_MILLIS = 60_000;
   public static final long DEFAULT_DEAD_NODE_TIMEOUT_MILLIS = 600_000;

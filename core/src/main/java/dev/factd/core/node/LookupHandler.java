@@ -61,14 +61,18 @@ final class LookupHandler {
       return;
     }
     long waitEndNanos = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+    Runnable read =
+        () -> {
+          barrierAdmission.release(count + 1);
+          readLocalCopies(request, waitEndNanos, sink);
+        };
+    if (host.getBarrier().isTableCurrent()) {
+      executor.execute(read);
+      return;
+    }
     host.getBarrier()
         .await(
-            () ->
-                executor.execute(
-                    () -> {
-                      barrierAdmission.release(count + 1);
-                      readLocalCopies(request, waitEndNanos, sink);
-                    }),
+            () -> executor.execute(read),
             error -> {
               barrierAdmission.release(count + 1);
               refuseAll.accept(error);

@@ -70,6 +70,7 @@ final class Member implements ShardHost, RootListener {
         new RootReplica(
             config.nodeId(),
             random.nextLong(),
+            config.barrierMode(),
             loop,
             directory,
             this::sendMessage,

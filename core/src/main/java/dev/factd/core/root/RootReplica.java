@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.placement.Layouts;
@@ -16,7 +17,6 @@ import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.RootSnapshotHeader;
 import dev.factd.core.wire.Sync;
-import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.WriteRequest;
@@ -36,13 +36,13 @@ import org.jspecify.annotations.Nullable;
 public final class RootReplica implements StateMachine {
   public static final long NO_TERM = 0;
 
-  private final int nodeId;
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
   private final RootListener listener;
   private final RootState state = new RootState(new EvidenceTable());
   private final EvidenceFeed feed;
+  private final SyncExchange exchange;
   private final Barrier barrier;
   private final PendingWrites pendingWrites;
   private @Nullable ConsensusGroup group;
@@ -54,7 +54,6 @@ public final class RootReplica implements StateMachine {
   private long appliedIndex;
   private boolean isCaughtUp;
   private boolean isAdvanceQueued;
-  private long pushedProgress;
   private long droppingThrough;
 
   /**
@@ -66,35 +65,20 @@ public final class RootReplica implements StateMachine {
   public RootReplica(
       int nodeId,
       long incarnation,
+      BarrierMode barrierMode,
       EventLoop loop,
       LeaderDirectory directory,
       BiConsumer<Integer, PeerMessage> sender,
       IntToLongFunction votingTerms,
       RootListener listener) {
-    this.nodeId = nodeId;
     this.loop = loop;
     this.directory = directory;
     this.sender = sender;
     this.listener = listener;
     this.feed = new EvidenceFeed(nodeId, state, loop, this::applyStable);
-    Barrier.Host host =
-        new Barrier.Host() {
-          @Override
-          public void sendSync(int peerId, Sync.Builder sync) {
-            RootReplica.this.sendSync(peerId, sync);
-          }
-
-          @Override
-          public boolean isCaughtUp() {
-            return isCaughtUp;
-          }
-
-          @Override
-          public long getVotingTerm(int shard) {
-            return votingTerms.applyAsLong(shard);
-          }
-        };
-    this.barrier = new Barrier(nodeId, incarnation, loop, feed, state.table, host);
+    this.exchange =
+        new SyncExchange(nodeId, incarnation, barrierMode, loop, this, feed, sender, votingTerms);
+    this.barrier = exchange.barrier;
     this.pendingWrites = new PendingWrites(loop, this::sendWrites);
     directory.addListener(
         groupId -> {
@@ -149,6 +133,23 @@ public final class RootReplica implements StateMachine {
         : NO_TERM;
   }
 
+  /** Returns the term in which this replica leads, or {@link #NO_TERM}. */
+  long getLeaderTerm() {
+    return leader == null ? NO_TERM : leader.term;
+  }
+
+  int getLeaderId() {
+    return directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
+  }
+
+  long getVotingTerm() {
+    return group == null ? ConsensusGroup.RECOVERING : group.getVotingTerm();
+  }
+
+  boolean isIdleLeader() {
+    return leader != null && !leader.hasBacklog();
+  }
+
   /** Requires that this replica leads. */
   public void appendEntry(RootEntry entry) {
     Objects.requireNonNull(leader).appendEntry(entry);
@@ -188,7 +189,7 @@ public final class RootReplica implements StateMachine {
   }
 
   private boolean sendWrites(WriteRequests writes) {
-    int leaderId = directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
+    int leaderId = getLeaderId();
     if (leaderId == LeaderDirectory.NO_LEADER || !barrier.isHealthy()) {
       return false;
     }
@@ -209,43 +210,12 @@ public final class RootReplica implements StateMachine {
   }
 
   public void receiveSync(int senderId, Sync sync) {
-    feed.receiveSync(senderId, sync);
-    if (sync.getIsReply()) {
-      barrier.recordReply(senderId, sync);
-    } else if (sync.getRound() > 0 || sync.getEntriesCount() > 0) {
-      sendSync(senderId, barrier.createReply(sync));
-    }
-    advance();
+    exchange.receiveSync(senderId, sync);
   }
 
   public void learnStableRevision(long revision) {
     feed.learnStableRevision(revision);
-    advance();
-  }
-
-  private void sendSync(int peerId, Sync.Builder sync) {
-    feed.fillSync(peerId, sync, leader != null && !leader.hasBacklog());
-    sender.accept(peerId, PeerMessage.newBuilder().setSync(sync).build());
-  }
-
-  private void advance() {
-    pushEntries();
-    feed.applyStableEntries();
-    barrier.advance();
-    pushEntries();
-  }
-
-  /** The leader tells every node of new entries and of their stability, without being asked. */
-  private void pushEntries() {
-    long progress = feed.getReceivedRevision() + state.table.getRevision();
-    if (leader != null && progress != pushedProgress) {
-      pushedProgress = progress;
-      for (NodeInfo node : getLayout().getNodesList()) {
-        if (node.getId() != nodeId) {
-          sendSync(node.getId(), Sync.newBuilder());
-        }
-      }
-    }
+    exchange.advance();
   }
 
   private void applyStable(long revision, RootEntry entry) {
@@ -273,7 +243,7 @@ public final class RootReplica implements StateMachine {
       feed.setSurvivorIds(survivorIds);
     }
     barrier.getPacing().setNodeCount(getLayout().getNodesCount());
-    barrier.tick();
+    exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
     RootLeader current = leader;
@@ -347,7 +317,7 @@ public final class RootReplica implements StateMachine {
       loop.execute(
           () -> {
             isAdvanceQueued = false;
-            advance();
+            exchange.advance();
           });
     }
   }
@@ -416,6 +386,6 @@ public final class RootReplica implements StateMachine {
       listener.onEvidenceReset();
     }
     contents.unstableEntries().forEach(feed::receiveEntry);
-    advance();
+    exchange.advance();
   }
 }

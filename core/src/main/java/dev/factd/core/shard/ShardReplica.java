@@ -164,7 +164,8 @@ public final class ShardReplica implements StateMachine {
         };
     host.getBarrier()
         .awaitAsLeader(
-            new Barrier.LeaderClaim(shard, claimant.term, members.voters()),
+            new Barrier.LeaderClaim(
+                LeaderDirectory.getGroupId(shard), claimant.term, members.voters()),
             () -> loop.execute(confirmed),
             onRefusal);
   }

@@ -2,6 +2,7 @@ package dev.factd.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftSettings;
@@ -116,6 +117,13 @@ public final class ServerOptions {
       defaultValue = "" + NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
       description = "A node's replicas are rebuilt elsewhere after this silence. Default: 600000.")
   long deadNodeTimeoutMillis;
+
+  @Option(
+      names = "--barrier",
+      paramLabel = "MODE",
+      description =
+          "How this node's reads learn of acknowledged writes: ${COMPLETION-CANDIDATES}. read-lease assumes bounded clock drift. Default: quorum.")
+  BarrierMode barrierMode = BarrierMode.QUORUM;
 
   @Option(
       names = "--bind",
@@ -259,7 +267,8 @@ public final class ServerOptions {
         outboxQuotaBytes,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
-        survivorIds);
+        survivorIds,
+        barrierMode);
   }
 
   public RaftSettings createRaftSettings() {

@@ -1,5 +1,6 @@
 package dev.factd.simulation.cluster;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.simulation.consensus.RaftSettings;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * @param spareNodeCount nodes that run from the start and wait until they are added
  * @param shardLoopCount the number of loops that the shards of one node share
  * @param maxClockDrift the largest relative error of a clock's rate
+ * @param barrierModes each run of a node draws one of these
  */
 public record ClusterSettings(
     int nodeCount,
@@ -24,9 +26,14 @@ public record ClusterSettings(
     long outboxQuotaBytes,
     long sweepIntervalMillis,
     double maxClockDrift,
+    List<BarrierMode> barrierModes,
     RaftSettings raft) {
+  /** The rates of two clocks then differ by at most 25%, which read leases assume. */
+  private static final double MAX_READ_LEASE_DRIFT = 0.11;
 
-  public static ClusterSettings drawSettings(Scheduler scheduler, boolean hasSpareNodes) {
+  public static ClusterSettings drawSettings(
+      Scheduler scheduler, boolean hasSpareNodes, List<BarrierMode> barrierModes) {
+    double driftLimit = barrierModes.contains(BarrierMode.READ_LEASE) ? MAX_READ_LEASE_DRIFT : 0.3;
     int nodeCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 6));
     int replicaCount = nodeCount < 5 ? nodeCount : scheduler.drawElement(List.of(3, 3, 5));
     int shardCount = scheduler.drawElement(List.of(1, 1, 2, 2, 3, 4, 5, 6));
@@ -38,7 +45,8 @@ public record ClusterSettings(
         scheduler.getRandom().nextInt(shardCount) + 1,
         scheduler.drawElement(List.of(300L, 2_000L, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES)),
         scheduler.drawElement(List.of(100L, 500L, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)),
-        scheduler.drawElement(List.of(0.0, 0.01, 0.3)),
+        scheduler.drawElement(List.of(0.0, 0.01, driftLimit)),
+        barrierModes,
         RaftSettings.drawSettings(scheduler));
   }
 
@@ -51,7 +59,7 @@ public record ClusterSettings(
   }
 
   /** With spare nodes, the dead node timeout is so short that faults move replicas too. */
-  NodeConfig createNodeConfig(int nodeId) {
+  NodeConfig createNodeConfig(int nodeId, BarrierMode barrierMode) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
             .mapToObj(ClusterSettings::createNodeInfo)
@@ -64,6 +72,7 @@ public record ClusterSettings(
         outboxQuotaBytes,
         sweepIntervalMillis,
         spareNodeCount > 0 ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
-        Set.of());
+        Set.of(),
+        barrierMode);
   }
 }

@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
@@ -58,7 +59,7 @@ public final class FaultInjector {
                     scheduler
                         .drawElement(drawTargetProcess().getLoops())
                         .pause(drawDurationNanos()),
-                () -> drawTargetProcess().advanceClock(drawDurationNanos() * 10),
+                this::advanceClock,
                 () -> applyToReplica(Replica::startElection),
                 () -> applyToReplica(replica -> replica.delayApply(drawDurationNanos()))));
     faults.removeIf(fault -> scheduler.drawBoolean(0.5));
@@ -121,6 +122,13 @@ public final class FaultInjector {
             network.dropMessages(Network.Filter.NONE);
           }
         });
+  }
+
+  /** A jump would violate the bounded drift that read leases assume. */
+  private void advanceClock() {
+    if (!cluster.getSettings().barrierModes().contains(BarrierMode.READ_LEASE)) {
+      drawTargetProcess().advanceClock(drawDurationNanos() * 10);
+    }
   }
 
   private void changeNetworkQuality() {

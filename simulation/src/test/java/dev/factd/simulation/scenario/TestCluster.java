@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
@@ -76,6 +77,24 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(long seed, int shardCount, long outboxQuotaBytes, long sweepIntervalMillis) {
+    this(seed, shardCount, outboxQuotaBytes, sweepIntervalMillis, BarrierMode.QUORUM);
+  }
+
+  TestCluster(long seed, BarrierMode barrierMode) {
+    this(
+        seed,
+        1,
+        NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+        NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+        barrierMode);
+  }
+
+  private TestCluster(
+      long seed,
+      int shardCount,
+      long outboxQuotaBytes,
+      long sweepIntervalMillis,
+      BarrierMode barrierMode) {
     scheduler =
         new Scheduler(seed, Scheduler.TraceLevel.valueOf(System.getProperty("trace", "NONE")));
     RaftSettings raft = new RaftSettings(SECOND, 5 * SECOND, 40, false);
@@ -83,7 +102,16 @@ final class TestCluster implements AutoCloseable {
         new SimulatedCluster(
             scheduler,
             new ClusterSettings(
-                3, 0, 3, shardCount, shardCount, outboxQuotaBytes, sweepIntervalMillis, 0, raft));
+                3,
+                0,
+                3,
+                shardCount,
+                shardCount,
+                outboxQuotaBytes,
+                sweepIntervalMillis,
+                0,
+                List.of(barrierMode),
+                raft));
     network = cluster.getNetwork();
     transport = new ClientTransport(cluster);
     writer = new Writer(cluster, transport);

@@ -1,0 +1,79 @@
+package dev.factd.core.root;
+
+import dev.factd.core.root.Barrier.LeaderClaim;
+import dev.factd.core.wire.Sync;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Map;
+
+/**
+ * Confirms the leadership of this node's groups in the messages of barrier rounds, and holds the
+ * requests that wait for it. Runs on the node loop.
+ */
+final class LeadershipChecks {
+  private static final class Group {
+    final WaiterQueue waiters;
+    // For each replica, the last round in which it had no higher term than the claim.
+    final MajorityTracker confirmedRounds = new MajorityTracker();
+    LeaderClaim claim;
+
+    Group(LeaderClaim claim, WaiterQueue waiters) {
+      this.claim = claim;
+      this.waiters = waiters;
+    }
+  }
+
+  private final Int2ObjectLinkedOpenHashMap<Group> groups = new Int2ObjectLinkedOpenHashMap<>();
+  private final String timeoutMessage;
+
+  LeadershipChecks(String timeoutMessage) {
+    this.timeoutMessage = timeoutMessage;
+  }
+
+  void addWaiter(LeaderClaim claim, WaiterQueue.Waiter waiter) {
+    Group group =
+        groups.computeIfAbsent(
+            claim.groupId(), _ -> new Group(claim, new WaiterQueue(timeoutMessage)));
+    if (claim.term() >= group.claim.term()) {
+      group.claim = claim;
+    }
+    group.waiters.addWaiter(waiter);
+  }
+
+  boolean hasWaiters() {
+    return groups.values().stream().anyMatch(group -> !group.waiters.isEmpty());
+  }
+
+  void addRequests(Map<Integer, Sync.Builder> requests) {
+    for (Group group : groups.values()) {
+      if (!group.waiters.isEmpty()) {
+        for (int voter : group.claim.voters()) {
+          requests
+              .computeIfAbsent(voter, _ -> Sync.newBuilder())
+              .addGroupIds(group.claim.groupId());
+        }
+      }
+    }
+  }
+
+  void recordReply(int senderId, Sync reply) {
+    for (int index = 0; index < reply.getGroupIdsCount(); index++) {
+      Group group = groups.get(reply.getGroupIds(index));
+      if (group != null && reply.getTerms(index) <= group.claim.term()) {
+        group.confirmedRounds.recordValue(senderId, reply.getRound());
+      }
+    }
+  }
+
+  void releaseWaiters(long completedRound) {
+    for (Group group : groups.values()) {
+      if (!group.waiters.isEmpty()) {
+        long confirmedRound = group.confirmedRounds.findMajorityValue(group.claim.voters());
+        group.waiters.releaseWaiters(Math.min(completedRound, confirmedRound));
+      }
+    }
+  }
+
+  void expireWaiters(long cutoffNanos) {
+    groups.values().forEach(group -> group.waiters.expireWaiters(cutoffNanos));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.factd.core.root;
+
+import dev.factd.core.wire.Sync;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Takes the highest revision among a majority of the root voters. That majority intersects the one
+ * that made a revision stable. Runs on the node loop.
+ */
+final class QuorumVariant implements BarrierVariant {
+  private final EvidenceFeed feed;
+  private final MajorityTracker repliedRounds = new MajorityTracker();
+  private final Int2LongOpenHashMap repliedRevisions = new Int2LongOpenHashMap();
+
+  QuorumVariant(EvidenceFeed feed) {
+    this.feed = feed;
+  }
+
+  @Override
+  public void addRequests(Map<Integer, Sync.Builder> requests) {
+    for (int voter : feed.getVoters()) {
+      requests.put(voter, Sync.newBuilder());
+    }
+  }
+
+  @Override
+  public void recordReply(int senderId, Sync reply) {
+    if (reply.getIsCaughtUp()) {
+      repliedRounds.recordValue(senderId, reply.getRound());
+      repliedRevisions.mergeLong(senderId, reply.getReceivedRevision(), Math::max);
+    }
+  }
+
+  @Override
+  public Target findTarget() {
+    List<Integer> voters = feed.getVoters();
+    long round = repliedRounds.findMajorityValue(voters);
+    long revision = 0;
+    for (int voter : voters) {
+      if (repliedRounds.getValue(voter) >= round) {
+        revision = Math.max(revision, repliedRevisions.get(voter));
+      }
+    }
+    return new Target(round, revision);
+  }
+}
