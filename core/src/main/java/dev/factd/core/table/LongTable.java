@@ -60,13 +60,13 @@ public final class LongTable {
   }
 
   /**
-   * Starts to load the slot of {@code hash} into the cache. No branch depends on the load, so the
-   * misses of consecutive calls overlap.
+   * Starts to load the slot of {@code hash} into the cache. The misses of consecutive calls
+   * overlap.
    */
   public void prefetch(long hash) {
     if (!isEmpty) {
       MemorySegment array = slots;
-      long _ = read(array, getHome(array, hash >>> 32));
+      NativeMemory.retainLoad(read(array, getHome(array, hash >>> 32)));
     }
   }
 

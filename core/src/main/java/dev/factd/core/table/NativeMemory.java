@@ -10,5 +10,20 @@ public final class NativeMemory {
    */
   public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+  private static final long UNLIKELY_VALUE = 0x9E37_79B9_7F4A_7C15L;
+
+  @SuppressWarnings("unused") // Only the write matters.
+  private static volatile long retainedValue;
+
   private NativeMemory() {}
+
+  /**
+   * Turns the load of {@code value} into a prefetch. The compiler removes a load that has no use,
+   * even a volatile one, and the processor runs ahead of this predictable branch.
+   */
+  static void retainLoad(long value) {
+    if (value == UNLIKELY_VALUE) {
+      retainedValue = value;
+    }
+  }
 }

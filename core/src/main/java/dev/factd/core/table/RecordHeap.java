@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 final class RecordHeap {
-  private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
   private static final int PAGE_BYTES = 1 << 16;
   private static final int MAX_PREFETCH_BYTES = 192;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
@@ -125,11 +123,12 @@ final class RecordHeap {
       long handle = handles[index];
       if (handle > 0) {
         long first = getAddress(handle);
-        long last = first + Math.min(handle >>> LENGTH_SHIFT, MAX_PREFETCH_BYTES) - 1;
-        byte _ = (byte) BYTES.getOpaque(ALL, first);
-        byte _ = (byte) BYTES.getOpaque(ALL, Math.min(first + 64, last));
-        byte _ = (byte) BYTES.getOpaque(ALL, Math.min(first + 128, last));
-        byte _ = (byte) BYTES.getOpaque(ALL, last);
+        long last = first + ((Math.min(handle >>> LENGTH_SHIFT, MAX_PREFETCH_BYTES) - 1) & -8);
+        NativeMemory.retainLoad(
+            ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, first)
+                ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, Math.min(first + 64, last))
+                ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, Math.min(first + 128, last))
+                ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, last));
       }
     }
   }
