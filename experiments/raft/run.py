@@ -5,6 +5,8 @@ Usage, from the repository root, with JAVA_HOME set:
   mvn -q -pl raft -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
   experiments/raft/run.py GROUPS ENTRY_BYTES ENTRIES_IN_FLIGHT [SIGKILL|SIGSTOP]
 """
+import contextlib
+import glob
 import os
 import queue
 import signal
@@ -31,6 +33,15 @@ def read_cpu_seconds(process):
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
+def count_wake_ups(process):
+    total = 0
+    for path in glob.glob(f"/proc/{process.pid}/task/*/status"):
+        # A thread may end between the listing and the read.
+        with contextlib.suppress(OSError), open(path) as status:
+            total += sum(int(line.split()[1]) for line in status if line.startswith("voluntary"))
+    return total
+
+
 def read_output(node_id, process, reports, elections):
     for line in process.stdout:
         kind, *values = line.split()
@@ -51,12 +62,15 @@ def collect_reports(processes, reports):
 
 def measure_window(processes, reports, entry_bytes):
     start_cpu_seconds = sum(map(read_cpu_seconds, processes))
+    start_wake_up_count = sum(map(count_wake_ups, processes))
     time.sleep(WINDOW_SECONDS)
     rows = collect_reports(processes, reports)
     cores = (sum(map(read_cpu_seconds, processes)) - start_cpu_seconds) / WINDOW_SECONDS / 3
     rate = sum(row[0] for row in rows) / WINDOW_SECONDS
+    wake_ups_per_second = (sum(map(count_wake_ups, processes)) - start_wake_up_count) / WINDOW_SECONDS
     worst_ms = [max(row[column] for row in rows) / 1e6 for column in (1, 2, 4, 5)]
     print(f"{rate:.0f} entries/s, {rate * entry_bytes / 1e6:.0f} MB/s, {cores:.2f} cores per node,",
+          f"{wake_ups_per_second / rate:.1f} wake-ups per entry,",
           "p50/p99 ms to apply: leader {:.2f}/{:.2f}, follower {:.2f}/{:.2f}".format(*worst_ms))
 
 

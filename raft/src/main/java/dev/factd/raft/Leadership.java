@@ -61,7 +61,7 @@ final class Leadership {
       queuedPayloads = new ArrayList<>();
     }
     if (!payloads.isEmpty()) {
-      node.appendAll(term, payloads);
+      GroupPool.runWithSubmittedTasks(() -> node.appendAll(term, payloads));
     }
   }
 

@@ -5,11 +5,13 @@ import dev.factd.transport.PeerTransport;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
  * What the replicas of one node share.
  *
+ * @param earlySnapshotPermit lets one replica at a time write a snapshot that is not urgent
  * @param backgroundThreads an unbounded pool for work that blocks
  */
 record NodeContext(
@@ -18,6 +20,7 @@ record NodeContext(
     PeerTransport transport,
     RaftSettings settings,
     SnapshotThrottle snapshotThrottle,
+    Semaphore earlySnapshotPermit,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
   NodeContext withoutOverrides() {
@@ -27,6 +30,7 @@ record NodeContext(
         transport,
         settings.withTrustedDisk(false).withSurvivors(Set.of()),
         snapshotThrottle,
+        earlySnapshotPermit,
         backgroundThreads,
         fatalErrorHandler);
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             settings,
             new ThroughputSnapshotThrottle(
                 settings.snapshotBytesPerSecond(), THROTTLE_PERIODS_PER_SECOND),
+            new Semaphore(1),
             backgroundThreads,
             fatalErrorHandler);
     NodeManager.getInstance().addAddress(Peers.toPeerId(nodeId).getEndpoint());

@@ -77,8 +77,13 @@ final class RaftGroup implements ConsensusGroup {
     return thread.isStopped();
   }
 
+  /** Runs on an I/O thread. */
   void onFrame(int senderId, Frame frame) {
-    runOnReplica(target -> target.handleFrame(senderId, frame));
+    Replica openReplica = replica;
+    if (openReplica != null
+        && !thread.tryRunInline(() -> openReplica.tryHandleWithoutBlocking(senderId, frame))) {
+      thread.execute(() -> openReplica.handleFrame(senderId, frame));
+    }
   }
 
   void onPeerDisconnected(int nodeId) {

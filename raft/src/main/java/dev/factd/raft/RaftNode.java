@@ -2,16 +2,19 @@ package dev.factd.raft;
 
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.ReadOnlyService;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.consensus.rejoin.ReplicaState;
@@ -34,12 +37,17 @@ final class RaftNode extends NodeImpl {
   private static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager");
   private static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox");
   private static final VarHandle FSM_CALLER = findField(NodeImpl.class, "fsmCaller");
+  private static final VarHandle REPLICATORS = findField(NodeImpl.class, "replicatorGroup");
   private static final VarHandle READ_SERVICE = findField(NodeImpl.class, "readOnlyService");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
 
+  /** More than the threads that may add to the FSMCaller's queue at once. */
+  private static final int MIN_APPLY_CAPACITY = 64;
+
   RaftNode(int groupId, int nodeId) {
     super("group-" + groupId, Peers.toPeerId(nodeId));
+    GroupPool.registerGroup(getGroupId());
   }
 
   /** Corrects the state after {@link #init}, before any message is handled. */
@@ -116,6 +124,50 @@ final class RaftNode extends NodeImpl {
           && getLogManager().getTerm(entry.index()) == entry.term()) {
         readBallotBox().setLastCommittedIndex(entry.index());
       }
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  /** Returns whether a commit can be queued for the FSMCaller without blocking. */
+  boolean hasApplyCapacity() {
+    return getFsmCaller().hasAvailableCapacity(MIN_APPLY_CAPACITY);
+  }
+
+  /**
+   * Runs {@code action} under the node's lock if that is free, this node follows in {@code term},
+   * and the entries after {@code index} are in memory. Returns whether it ran.
+   */
+  boolean tryRunAsFollower(long term, long index, Runnable action) {
+    if (!writeLock.tryLock()) {
+      return false;
+    }
+    try {
+      if (getNodeState() != State.STATE_FOLLOWER
+          || readTerm() != term
+          || index < getCommitIndex()) {
+        return false;
+      }
+      action.run();
+      return true;
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Returns the last committed index that every member has, or 0 unless this node leads. */
+  long findReplicatedIndex() {
+    readLock.lock();
+    try {
+      if (getNodeState() != State.STATE_LEADER) {
+        return 0;
+      }
+      long index = getCommitIndex();
+      for (ThreadId replicator : ((ReplicatorGroup) REPLICATORS.get(this)).listReplicators()) {
+        // The next index is 0 until the member has answered.
+        index = Math.clamp(Replicator.getNextIndex(replicator) - 1, 0, index);
+      }
+      return index;
     } finally {
       readLock.unlock();
     }

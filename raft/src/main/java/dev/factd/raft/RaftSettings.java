@@ -8,6 +8,8 @@ import java.util.function.BooleanSupplier;
  *
  * @param minimumSnapshotLogBytes a snapshot is taken when the log has grown by this much, or by the
  *     raw size of the last snapshot if that is more
+ * @param compactionIntervalMillis the time between checks for an early snapshot, and for log
+ *     entries that no member needs
  * @param snapshotBytesPerSecond the rate at which this node downloads snapshots
  * @param isDiskFull fault injection: writes fail while it returns true
  * @param isDiskTrusted an operator override: replicas rejoin without hearing from the others. It
@@ -19,6 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 public record RaftSettings(
     long minimumSnapshotLogBytes,
+    long compactionIntervalMillis,
     long snapshotBytesPerSecond,
     BooleanSupplier isDiskFull,
     boolean isDiskTrusted,
@@ -35,30 +38,67 @@ public record RaftSettings(
   }
 
   public static RaftSettings createDefault() {
-    return new RaftSettings(64 << 20, 200 << 20, () -> false, false, Set.of());
+    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, false, Set.of());
   }
 
   public RaftSettings withMinimumSnapshotLogBytes(long bytes) {
-    return new RaftSettings(bytes, snapshotBytesPerSecond, isDiskFull, isDiskTrusted, survivors);
+    return new RaftSettings(
+        bytes,
+        compactionIntervalMillis,
+        snapshotBytesPerSecond,
+        isDiskFull,
+        isDiskTrusted,
+        survivors);
+  }
+
+  RaftSettings withCompactionIntervalMillis(long millis) {
+    return new RaftSettings(
+        minimumSnapshotLogBytes,
+        millis,
+        snapshotBytesPerSecond,
+        isDiskFull,
+        isDiskTrusted,
+        survivors);
   }
 
   public RaftSettings withSnapshotBytesPerSecond(long rate) {
-    return new RaftSettings(minimumSnapshotLogBytes, rate, isDiskFull, isDiskTrusted, survivors);
+    return new RaftSettings(
+        minimumSnapshotLogBytes,
+        compactionIntervalMillis,
+        rate,
+        isDiskFull,
+        isDiskTrusted,
+        survivors);
   }
 
   public RaftSettings withDiskFull(BooleanSupplier isFull) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, snapshotBytesPerSecond, isFull, isDiskTrusted, survivors);
+        minimumSnapshotLogBytes,
+        compactionIntervalMillis,
+        snapshotBytesPerSecond,
+        isFull,
+        isDiskTrusted,
+        survivors);
   }
 
   public RaftSettings withTrustedDisk(boolean isTrusted) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, snapshotBytesPerSecond, isDiskFull, isTrusted, survivors);
+        minimumSnapshotLogBytes,
+        compactionIntervalMillis,
+        snapshotBytesPerSecond,
+        isDiskFull,
+        isTrusted,
+        survivors);
   }
 
   public RaftSettings withSurvivors(Set<Integer> nodeIds) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, snapshotBytesPerSecond, isDiskFull, isDiskTrusted, nodeIds);
+        minimumSnapshotLogBytes,
+        compactionIntervalMillis,
+        snapshotBytesPerSecond,
+        isDiskFull,
+        isDiskTrusted,
+        nodeIds);
   }
 
   /** The log shrinks by whole segments, so a segment is smaller than a snapshot interval. */

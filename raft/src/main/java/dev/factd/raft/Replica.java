@@ -5,10 +5,13 @@ import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
@@ -37,6 +40,7 @@ final class Replica {
   private final Applier applier;
   private final RejoinDriver rejoin;
   private final ElectionTrigger elections;
+  private final LogCompactor compactor;
   private final RequestHandler requests;
 
   /** Opens and verifies the files. */
@@ -64,7 +68,8 @@ final class Replica {
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
     SnapshotTransfers transfers =
         new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);
-    requests = new RequestHandler(node, channel, rejoin, elections, transfers);
+    compactor = new LogCompactor(context.nodeId(), node, channel, storage.snapshots());
+    requests = new RequestHandler(node, channel, rejoin, elections, transfers, compactor);
   }
 
   /** Returns whether another voter exists from which a damaged replica can be rebuilt. */
@@ -86,6 +91,7 @@ final class Replica {
     node.completeInit();
     rejoin.start();
     thread.repeat(this::handleTick, ElectionTrigger.TICK_MILLIS);
+    thread.repeat(this::handleCompactionTick, context.settings().compactionIntervalMillis());
   }
 
   void close() throws InterruptedException {
@@ -100,6 +106,32 @@ final class Replica {
     } else {
       requests.handleRequest(senderId, frame);
     }
+  }
+
+  /**
+   * Handles a frame of steady replication, and returns false for one that might wait for the disk
+   * or the state machine. An I/O thread that waited would delay the heartbeats of all groups.
+   */
+  boolean tryHandleWithoutBlocking(int senderId, Frame frame) {
+    if (!delivery.isCaughtUp() || !node.hasApplyCapacity()) {
+      return false;
+    }
+    Runnable handler = () -> handleFrame(senderId, frame);
+    return switch (frame.message()) {
+      case AppendEntriesRequest request ->
+          node.tryRunAsFollower(request.getTerm(), request.getPrevLogIndex(), handler);
+      case CommitNotice notice ->
+          node.tryRunAsFollower(notice.getTerm(), notice.getIndex(), handler);
+      // The response to a follower that lags would make the leader read its log.
+      case AppendEntriesResponse response
+          when response.getSuccess()
+              && response.getTerm() == storage.terms().getTerm()
+              && channel.getLastIndexOfCall(frame.callId()) >= node.getCommitIndex() -> {
+        handler.run();
+        yield true;
+      }
+      default -> false;
+    };
   }
 
   void onPeerDisconnected(int nodeId) {
@@ -141,6 +173,12 @@ final class Replica {
     requests.onTick();
     rejoin.onTick();
     elections.onTick();
+    snapshotter.saveEarlyIfDue(node);
+  }
+
+  private void handleCompactionTick() {
+    snapshotter.sampleLogGrowth();
+    compactor.announceReplicatedIndex();
   }
 
   private NodeOptions createOptions() {

@@ -11,6 +11,7 @@ import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.proto.ReplicaProtos.Query;
+import dev.factd.raft.proto.ReplicaProtos.ReplicationNotice;
 import dev.factd.raft.proto.ReplicaProtos.Reply;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
@@ -35,6 +36,7 @@ final class RequestHandler {
   private final RejoinDriver rejoin;
   private final ElectionTrigger elections;
   private final SnapshotTransfers transfers;
+  private final LogCompactor compactor;
   private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
 
   private long unappliedBytes;
@@ -46,12 +48,14 @@ final class RequestHandler {
       GroupChannel channel,
       RejoinDriver rejoin,
       ElectionTrigger elections,
-      SnapshotTransfers transfers) {
+      SnapshotTransfers transfers,
+      LogCompactor compactor) {
     this.node = node;
     this.channel = channel;
     this.rejoin = rejoin;
     this.elections = elections;
     this.transfers = transfers;
+    this.compactor = compactor;
   }
 
   /** Returns the highest term of an admitted leader. Any thread may call it. */
@@ -71,6 +75,7 @@ final class RequestHandler {
         announcedCommit = new LogPosition(notice.getTerm(), notice.getIndex());
         node.commitThrough(announcedCommit);
       }
+      case ReplicationNotice notice -> compactor.compactThrough(notice.getIndex());
       case RequestVoteRequest request -> handleVote(senderId, request, responder);
       case TimeoutNowRequest request -> {
         if (rejoin.mayCampaign()) {

@@ -13,14 +13,29 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Decides when to take a snapshot, and saves and loads it. Runs on the FSMCaller thread. */
+/**
+ * Decides when to take a snapshot, and saves and loads it. Runs on the FSMCaller thread unless a
+ * method says otherwise.
+ */
 final class Snapshotter {
   /** Each threshold is raised by a random fraction up to this, so that replicas differ. */
   private static final double MAX_JITTER = 0.5;
+
+  /** The size of the log, relative to the state, above which an early snapshot is taken. */
+  private static final double EARLY_LOG_FRACTION = 0.25;
+
+  /**
+   * An early snapshot needs a compaction interval that added less than this fraction of the log:
+   * either a burst of writes has ended, or the last snapshot is 16 intervals old.
+   */
+  private static final double MAX_EARLY_GROWTH_FRACTION = 1.0 / 16;
 
   private final NodeContext context;
   private final StateMachine stateMachine;
@@ -28,10 +43,14 @@ final class Snapshotter {
   private final Delivery delivery;
   private final GroupThread thread;
 
-  private long logBytes;
-  private double thresholdFactor;
-  private volatile boolean isSaving;
+  private final AtomicLong logBytes = new AtomicLong();
+  private final AtomicBoolean isSaving = new AtomicBoolean();
+  private volatile double thresholdFactor;
   private volatile boolean isRequested;
+
+  // Owned by the group thread.
+  private long sampledLogBytes;
+  private boolean isEarlySnapshotDue;
 
   Snapshotter(
       NodeContext context,
@@ -48,7 +67,7 @@ final class Snapshotter {
   }
 
   void addLogBytes(int bytes) {
-    logBytes += bytes;
+    logBytes.addAndGet(bytes);
   }
 
   /**
@@ -56,7 +75,7 @@ final class Snapshotter {
    * being saved. Runs on the group thread.
    */
   boolean requestSnapshot() {
-    if (isRequested || isSaving) {
+    if (isRequested || isSaving.get()) {
       return false;
     }
     isRequested = true;
@@ -64,13 +83,45 @@ final class Snapshotter {
   }
 
   void saveIfDue(RaftNode node) {
-    SnapshotFile last = directory.getCurrent();
-    long thresholdBytes =
-        Math.max(context.settings().minimumSnapshotLogBytes(), last == null ? 0 : last.rawBytes());
-    if (!isSaving && (isRequested || logBytes > thresholdBytes * thresholdFactor)) {
-      isSaving = true;
-      node.snapshotSync(status -> isSaving = false);
+    if ((isRequested || isLogLargerThan(1)) && isSaving.compareAndSet(false, true)) {
+      node.snapshotSync(_ -> isSaving.set(false));
     }
+  }
+
+  /** Runs on the group thread, once in each compaction interval. */
+  void sampleLogGrowth() {
+    long bytes = logBytes.get();
+    isEarlySnapshotDue =
+        isLogLargerThan(EARLY_LOG_FRACTION)
+            && Math.abs(bytes - sampledLogBytes) < bytes * MAX_EARLY_GROWTH_FRACTION;
+    sampledLogBytes = bytes;
+  }
+
+  /** Trades CPU time for disk space while the log grows slowly. Runs on the group thread. */
+  void saveEarlyIfDue(RaftNode node) {
+    Semaphore permit = context.earlySnapshotPermit();
+    // A regular snapshot may have started since the sample.
+    if (!isEarlySnapshotDue || !isLogLargerThan(EARLY_LOG_FRACTION) || !permit.tryAcquire()) {
+      return;
+    }
+    isEarlySnapshotDue = false;
+    if (isSaving.compareAndSet(false, true)) {
+      node.snapshot(
+          _ -> {
+            isSaving.set(false);
+            permit.release();
+          });
+    } else {
+      permit.release();
+    }
+  }
+
+  private boolean isLogLargerThan(double stateFraction) {
+    SnapshotFile last = directory.getCurrent();
+    double relativeBytes = last == null ? 0 : last.rawBytes() * stateFraction;
+    return logBytes.get()
+        > Math.max((double) context.settings().minimumSnapshotLogBytes(), relativeBytes)
+            * thresholdFactor;
   }
 
   /** Captures the state after the entries handed over so far, and writes it in the background. */
@@ -128,7 +179,7 @@ final class Snapshotter {
 
   private void startInterval() {
     isRequested = false;
-    logBytes = 0;
+    logBytes.set(0);
     thresholdFactor = 1 + ThreadLocalRandom.current().nextDouble(MAX_JITTER);
   }
 

@@ -10,8 +10,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random faults and membership changes, each with entries in flight. */
@@ -21,16 +23,22 @@ class RandomFaultTest {
 
   @TempDir Path directory;
 
-  static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("raft.seedCount", 2));
+  static Stream<Arguments> listSeedsAndCompactionIntervals() {
+    return IntStream.range(0, Integer.getInteger("raft.seedCount", 2))
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, 3_600_000), Arguments.of(seed, 10)));
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
-  void keepsEveryCommittedValue(int seed) throws Exception {
+  @MethodSource("listSeedsAndCompactionIntervals")
+  void keepsEveryCommittedValue(int seed, int compactionIntervalMillis) throws Exception {
     Random random = new Random(seed);
     try (TestCluster cluster = new TestCluster(directory, 3)) {
-      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(20_000);
+      cluster.settings =
+          cluster
+              .settings
+              .withMinimumSnapshotLogBytes(20_000)
+              .withCompactionIntervalMillis(compactionIntervalMillis);
       cluster.knownMembers = new Members(List.of(0, 1, 2), List.of(3, 4));
       cluster.startNodes(0, 1, 2, 3, 4);
       cluster.commitValues(1, 10);

@@ -51,7 +51,9 @@ final class TestCluster implements AutoCloseable {
   /** The values whose commit a leader has confirmed. */
   final List<String> committedValues = new ArrayList<>();
 
-  RaftSettings settings = RaftSettings.createDefault();
+  /** No timer starts a snapshot or deletes the log, unless a test shortens the interval. */
+  RaftSettings settings = RaftSettings.createDefault().withCompactionIntervalMillis(3_600_000);
+
   Members knownMembers;
   int preferredLeader;
 

@@ -39,7 +39,8 @@ public record Frame(int groupId, long callId, boolean isResponse, Message messag
           ReplicaProtos.Reply.getDefaultInstance(),
           ReplicaProtos.ChunkRequest.getDefaultInstance(),
           ReplicaProtos.ChunkResponse.getDefaultInstance(),
-          ReplicaProtos.KeepAlive.getDefaultInstance());
+          ReplicaProtos.KeepAlive.getDefaultInstance(),
+          ReplicaProtos.ReplicationNotice.getDefaultInstance());
 
   private static final List<Class<?>> TYPES =
       PROTOTYPES.stream().<Class<?>>map(Message::getClass).toList();

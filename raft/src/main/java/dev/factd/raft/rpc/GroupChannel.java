@@ -32,8 +32,13 @@ public final class GroupChannel {
   /** Each this many bytes of a request add a millisecond to its timeout. */
   private static final int MIN_BYTES_PER_MILLISECOND = 5_000;
 
+  /** {@code lastIndex} is the last log index of an AppendEntriesRequest, and otherwise -1. */
   private record Call(
-      int nodeId, Class<?> requestType, long deadlineNanos, InvokeCallback callback) {}
+      int nodeId,
+      Class<?> requestType,
+      long lastIndex,
+      long deadlineNanos,
+      InvokeCallback callback) {}
 
   private final int groupId;
   private final PeerTransport transport;
@@ -66,7 +71,11 @@ public final class GroupChannel {
     long callId = nextCallId.getAndIncrement();
     long deadlineNanos =
         computeDeadline(timeoutMillis + request.getSerializedSize() / MIN_BYTES_PER_MILLISECOND);
-    calls.put(callId, new Call(nodeId, request.getClass(), deadlineNanos, callback));
+    long lastIndex =
+        request instanceof AppendEntriesRequest append
+            ? append.getPrevLogIndex() + append.getEntriesCount()
+            : -1;
+    calls.put(callId, new Call(nodeId, request.getClass(), lastIndex, deadlineNanos, callback));
     if (transport.isConnected(nodeId)) {
       sendFrame(nodeId, new Frame(groupId, callId, false, request));
     } else {
@@ -98,6 +107,12 @@ public final class GroupChannel {
     return chunk.orTimeout(BULK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns the last log index that an outstanding call carries or follows, or -1. */
+  public long getLastIndexOfCall(long callId) {
+    Call call = calls.get(callId);
+    return call == null ? -1 : call.lastIndex;
+  }
+
   /** Runs on the group thread. */
   public void handleResponse(Frame frame) {
     Call call = calls.remove(frame.callId());
@@ -107,7 +122,8 @@ public final class GroupChannel {
     if (frame.message() instanceof KeepAlive) {
       long deadlineNanos = computeDeadline(BULK_TIMEOUT_MILLIS);
       calls.put(
-          frame.callId(), new Call(call.nodeId, call.requestType, deadlineNanos, call.callback));
+          frame.callId(),
+          new Call(call.nodeId, call.requestType, call.lastIndex, deadlineNanos, call.callback));
     } else {
       call.callback.complete(frame.message(), null);
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -24,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  * any thread reads. See journal/raft-log-store.md.
  */
 public final class SegmentLogStorage implements LogStorage {
+  private static final Executor DELETER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-delete-", 0).factory());
+
   /**
    * A deleted segment stays open this long. SOFAJRaft checks an index and reads its entry without a
    * common lock, and takes a missing entry for a disk error. The delay also moves the cost of
    * freeing the blocks off the disk thread.
    */
   private static final Executor DELAYED_CLOSER =
-      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, DELETER);
 
   private final Disk disk;
   private final Path directory;
@@ -43,7 +47,9 @@ public final class SegmentLogStorage implements LogStorage {
   /** Excludes reads while entries are being removed; appends do not take it. */
   private final ReadWriteLock removalLock = new ReentrantReadWriteLock();
 
-  // Segments before firstIndex are deleted, but still open.
+  /** Yields whether the segments before firstIndex were deleted. They may still be open. */
+  private volatile CompletableFuture<Boolean> deletion = CompletableFuture.completedFuture(true);
+
   private volatile long firstIndex;
   private volatile long lastIndex;
 
@@ -98,6 +104,7 @@ public final class SegmentLogStorage implements LogStorage {
 
   @Override
   public void shutdown() {
+    deletion.join();
     segments.values().forEach(this::closeSegment);
   }
 
@@ -161,22 +168,27 @@ public final class SegmentLogStorage implements LogStorage {
     return isAppended ? entries.size() : 0;
   }
 
-  /** Deletes whole segments only, oldest first, so that a crash leaves no gap. */
+  /**
+   * Deletes whole segments only, oldest first, so that a crash leaves no gap. Each deletion syncs
+   * the directory, so it runs in the background, where it delays no append.
+   */
   @Override
   public boolean truncatePrefix(long firstIndexKept) {
     if (firstIndexKept > lastIndex + 1) {
       return reset(firstIndexKept);
     }
-    return disk.runOrReport(
-        () -> {
-          for (Segment segment : segments.subMap(firstIndex, segments.lastKey()).values()) {
-            if (segment.getNextIndex() <= firstIndexKept) {
-              Disk.deleteDurably(segment.getFile());
-              firstIndex = segment.getNextIndex();
-              DELAYED_CLOSER.execute(() -> closeSegment(segment));
-            }
-          }
-        });
+    for (Segment segment : segments.subMap(firstIndex, segments.lastKey()).values()) {
+      if (segment.getNextIndex() <= firstIndexKept) {
+        firstIndex = segment.getNextIndex();
+        deletion = deletion.thenApplyAsync(isOk -> isOk && deleteFirstSegment(segment), DELETER);
+      }
+    }
+    return true;
+  }
+
+  private boolean deleteFirstSegment(Segment segment) {
+    DELAYED_CLOSER.execute(() -> closeSegment(segment));
+    return disk.runOrReport(() -> Disk.deleteDurably(segment.getFile()));
   }
 
   @Override
@@ -193,16 +205,18 @@ public final class SegmentLogStorage implements LogStorage {
 
   @Override
   public boolean reset(long nextLogIndex) {
-    return removeEntries(
-        () -> {
-          while (segments.ceilingKey(firstIndex) != null) {
-            deleteLastSegment();
-          }
-          shutdown();
-          addSegment(nextLogIndex);
-          firstIndex = nextLogIndex;
-          lastIndex = nextLogIndex - 1;
-        });
+    // An older segment that outlived the newer ones would leave a gap.
+    return deletion.join()
+        && removeEntries(
+            () -> {
+              while (segments.ceilingKey(firstIndex) != null) {
+                deleteLastSegment();
+              }
+              shutdown();
+              addSegment(nextLogIndex);
+              firstIndex = nextLogIndex;
+              lastIndex = nextLogIndex - 1;
+            });
   }
 
   private boolean removeEntries(Disk.Operation removal) {

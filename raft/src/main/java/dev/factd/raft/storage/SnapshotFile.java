@@ -106,7 +106,7 @@ public record SnapshotFile(
     return new BufferedInputStream(new ZstdInputStreamNoFinalizer(frame), BUFFER_BYTES);
   }
 
-  long getIndex() {
+  public long getIndex() {
     return meta.getLastIncludedIndex();
   }
 

@@ -1,0 +1,74 @@
+package dev.factd.raft;
+
+import static dev.factd.raft.TestCluster.assertRemainsTrue;
+import static dev.factd.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CompactionTest {
+  private static final int STATE_BYTES = 1 << 20;
+
+  @TempDir Path directory;
+
+  @Test
+  void logIsKeptForStoppedMemberAndDeletedOnceAllHaveIt() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      cluster.crashNodes(2);
+      Path firstSegment = cluster.listFiles(0, "segment").getFirst();
+      Path firstFollowerSegment = cluster.listFiles(1, "segment").getFirst();
+      cluster.commitValues(1, STATE_BYTES);
+      cluster.commitValues(1, 10);
+      waitForFirstSnapshot(cluster, 0);
+      waitForFirstSnapshot(cluster, 1);
+      assertRemainsTrue(() -> Files.exists(firstSegment) && Files.exists(firstFollowerSegment));
+
+      cluster.startNodes(2);
+      cluster.waitForConvergence();
+
+      assertThat(cluster.getState(2).loadedSnapshotCount).isZero();
+      await().until(() -> !Files.exists(firstSegment) && !Files.exists(firstFollowerSegment));
+      cluster.crashNodes(0, 1, 2);
+      cluster.startVoters();
+      cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void idleReplicaTakesSnapshotOfLogAboveQuarterOfState() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      cluster.commitValues(1, STATE_BYTES);
+      Path firstSnapshot = waitForFirstSnapshot(cluster, 0);
+      cluster.commitValues(1, STATE_BYTES / 8);
+      assertRemainsTrue(() -> cluster.listFiles(0, "snapshot").equals(List.of(firstSnapshot)));
+
+      cluster.commitValues(1, STATE_BYTES / 2);
+
+      await().until(() -> !Files.exists(firstSnapshot));
+      cluster.crashNodes(0);
+      cluster.startNodes(0);
+      cluster.waitForConvergence();
+    }
+  }
+
+  private TestCluster startCluster() throws IOException {
+    TestCluster cluster = new TestCluster(directory, 3);
+    cluster.settings =
+        cluster.settings.withMinimumSnapshotLogBytes(100_000).withCompactionIntervalMillis(10);
+    cluster.startVoters();
+    cluster.commitValues(1, 10);
+    cluster.waitForConvergence();
+    return cluster;
+  }
+
+  private static Path waitForFirstSnapshot(TestCluster cluster, int nodeId) {
+    return await()
+        .until(() -> cluster.listFiles(nodeId, "snapshot"), files -> !files.isEmpty())
+        .getFirst();
+  }
+}
