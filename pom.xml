@@ -23,6 +23,7 @@
     <module>bench/postgres</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>experiments</module>
   </modules>
 
   <properties>

@@ -21,12 +21,14 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Compares the segment log with SOFAJRaft's RocksDB log. Compile and run it with the class path of
- * run.py and rocksdbjni. Arguments: segment or rocksdb, the number of logs, the entry bytes.
+ * Compares the segment log with SOFAJRaft's RocksDB log. Arguments: segment or rocksdb, the number
+ * of logs, the entry bytes.
  */
 public final class LogStoreBenchmark {
   private static final int SECONDS = 4;
   private static final long RETAINED_BYTES = 64 << 20;
+
+  private LogStoreBenchmark() {}
 
   public static void main(String[] args) throws Exception {
     Path directory = Files.createTempDirectory("factd-log-benchmark");
@@ -77,8 +79,7 @@ public final class LogStoreBenchmark {
     LogStorage log =
         kind.equals("rocksdb")
             ? new RocksDBLogStorage(directory.toString(), raftOptions)
-            : new SegmentLogStorage(
-                new Disk(() -> false, Throwable::printStackTrace), directory, 32 << 20);
+            : new SegmentLogStorage(LogWriter.DISK, directory, 32 << 20);
     LogStorageOptions options = new LogStorageOptions();
     options.setGroupId("benchmark");
     options.setConfigurationManager(new ConfigurationManager());

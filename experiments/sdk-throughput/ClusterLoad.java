@@ -25,7 +25,8 @@ import org.HdrHistogram.Recorder;
  */
 public class ClusterLoad {
   private static final int FACT_COUNT = 300_000;
-  private static final String[] KEYS = IntStream.range(0, FACT_COUNT).mapToObj(index -> "quote/" + index).toArray(String[]::new);
+  private static final String[] KEYS =
+      IntStream.range(0, FACT_COUNT).mapToObj(index -> "quote/" + index).toArray(String[]::new);
   private static final LongAdder NOTICE_COUNT = new LongAdder();
   private static final LongAdder BUSY_NANOS = new LongAdder();
   private static final LongAdder UNACCEPTED_COUNT = new LongAdder();
@@ -44,12 +45,30 @@ public class ClusterLoad {
       client.subscribe("load", "");
       client.consume("load", batch -> NOTICE_COUNT.add(batch.getNoticesCount()));
       InputKey hint = InputKey.newBuilder().setKey("rate").build();
-      measureRepair(0, () -> client.defineAll(List.of(KEYS).stream()
-          .map(key -> Definition.newBuilder().setKey(key).setFunction("quote").addInputHints(hint).build()).toList()));
+      measureRepair(
+          0,
+          () ->
+              client.defineAll(
+                  List.of(KEYS).stream()
+                      .map(
+                          key ->
+                              Definition.newBuilder()
+                                  .setKey(key)
+                                  .setFunction("quote")
+                                  .addInputHints(hint)
+                                  .build())
+                      .toList()));
       for (String mode : List.of(arguments).subList(1, arguments.length)) {
         switch (mode) {
-          case "storm" -> List.of(0, 0, 3800, 3800, 3800).forEach(micros ->
-              measureRepair(micros, () -> client.put("rate", ByteString.copyFromUtf8("" + System.nanoTime()))));
+          case "storm" ->
+              List.of(0, 0, 3800, 3800, 3800)
+                  .forEach(
+                      micros ->
+                          measureRepair(
+                              micros,
+                              () ->
+                                  client.put(
+                                      "rate", ByteString.copyFromUtf8("" + System.nanoTime()))));
           case "latency" -> measureLatency(client);
           case "peak" -> measurePeak(directory, endpoints);
           case "faults" -> measureFaults(cluster, client);
@@ -63,17 +82,24 @@ public class ClusterLoad {
   }
 
   private static void startWorker(String endpoints) {
-    Worker.builder(endpoints).slots(40)
+    Worker.builder(endpoints)
+        .slots(40)
         .listener(attempt -> UNACCEPTED_COUNT.add(attempt.isAccepted() ? 0 : 1))
-        .register("quote", context -> {
-          ByteString rate = context.readEvidence("rate").orElse(ByteString.EMPTY);
-          long startNanos = System.nanoTime();
-          if (meanComputeMicros > 0) {
-            LockSupport.parkNanos((long) (meanComputeMicros * 1000.0 * ThreadLocalRandom.current().nextExponential()));
-          }
-          BUSY_NANOS.add(System.nanoTime() - startNanos);
-          return rate;
-        })
+        .register(
+            "quote",
+            context -> {
+              ByteString rate = context.readEvidence("rate").orElse(ByteString.EMPTY);
+              long startNanos = System.nanoTime();
+              if (meanComputeMicros > 0) {
+                LockSupport.parkNanos(
+                    (long)
+                        (meanComputeMicros
+                            * 1000.0
+                            * ThreadLocalRandom.current().nextExponential()));
+              }
+              BUSY_NANOS.add(System.nanoTime() - startNanos);
+              return rate;
+            })
         .start();
   }
 
@@ -86,8 +112,12 @@ public class ClusterLoad {
     while (NOTICE_COUNT.sum() < FACT_COUNT) {
       LockSupport.parkNanos(1_000_000);
     }
-    System.out.printf("repair at %d us: %.3f s, floor %.3f s, %d unaccepted attempts%n", computeMicros,
-        (System.nanoTime() - startNanos) / 1e9, BUSY_NANOS.sum() / 400e9, UNACCEPTED_COUNT.sum());
+    System.out.printf(
+        "repair at %d us: %.3f s, floor %.3f s, %d unaccepted attempts%n",
+        computeMicros,
+        (System.nanoTime() - startNanos) / 1e9,
+        BUSY_NANOS.sum() / 400e9,
+        UNACCEPTED_COUNT.sum());
     LockSupport.parkNanos(2_000_000_000L);
   }
 
@@ -100,20 +130,29 @@ public class ClusterLoad {
       long dueNanos = startNanos + index * 1_000_000_000L / 60_000;
       LockSupport.parkNanos(dueNanos - System.nanoTime());
       long sentNanos = System.nanoTime();
-      client.async().lookup(KEYS[ThreadLocalRandom.current().nextInt(FACT_COUNT)]).whenComplete((result, error) -> {
-        long nowNanos = System.nanoTime();
-        LOOKUP_NANOS.recordValue(nowNanos - sentNanos);
-        if (error == null && result.getStatus() == FactStatus.FACT_STATUS_VALID) {
-          maxGapNanos.accumulateAndGet(nowNanos - validNanos.getAndSet(nowNanos), Math::max);
-        } else {
-          ERROR_COUNT.increment();
-        }
-      });
+      client
+          .async()
+          .lookup(KEYS[ThreadLocalRandom.current().nextInt(FACT_COUNT)])
+          .whenComplete(
+              (result, error) -> {
+                long nowNanos = System.nanoTime();
+                LOOKUP_NANOS.recordValue(nowNanos - sentNanos);
+                if (error == null && result.getStatus() == FactStatus.FACT_STATUS_VALID) {
+                  maxGapNanos.accumulateAndGet(
+                      nowNanos - validNanos.getAndSet(nowNanos), Math::max);
+                } else {
+                  ERROR_COUNT.increment();
+                }
+              });
       if (index % 300 == 0) {
-        client.async().put("cost/" + index, ByteString.EMPTY).whenComplete((response, error) -> {
-          WRITE_NANOS.recordValue(System.nanoTime() - sentNanos);
-          ERROR_COUNT.add(error == null ? 0 : 1);
-        });
+        client
+            .async()
+            .put("cost/" + index, ByteString.EMPTY)
+            .whenComplete(
+                (response, error) -> {
+                  WRITE_NANOS.recordValue(System.nanoTime() - sentNanos);
+                  ERROR_COUNT.add(error == null ? 0 : 1);
+                });
       }
     }
     return Math.max(maxGapNanos.get(), System.nanoTime() - validNanos.get());
@@ -122,9 +161,15 @@ public class ClusterLoad {
   private static void printLoad(String label, FactdClient client, int seconds) {
     long gapNanos = runLoad(client, seconds);
     Histogram lookups = LOOKUP_NANOS.getIntervalHistogram();
-    System.out.printf("%s: lookups p50 %.2f, p99 %.2f, max %.1f, gap %.1f ms; slowest write %.0f ms; %d errors%n", label,
-        lookups.getValueAtPercentile(50) / 1e6, lookups.getValueAtPercentile(99) / 1e6, lookups.getMaxValue() / 1e6,
-        gapNanos / 1e6, WRITE_NANOS.getIntervalHistogram().getMaxValue() / 1e6, ERROR_COUNT.sumThenReset());
+    System.out.printf(
+        "%s: lookups p50 %.2f, p99 %.2f, max %.1f, gap %.1f ms; slowest write %.0f ms; %d errors%n",
+        label,
+        lookups.getValueAtPercentile(50) / 1e6,
+        lookups.getValueAtPercentile(99) / 1e6,
+        lookups.getMaxValue() / 1e6,
+        gapNanos / 1e6,
+        WRITE_NANOS.getIntervalHistogram().getMaxValue() / 1e6,
+        ERROR_COUNT.sumThenReset());
   }
 
   private static void measureLatency(FactdClient client) {
@@ -138,7 +183,10 @@ public class ClusterLoad {
     List<JavaProcess> processes = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       logs.add(directory.resolve("load-" + index + ".log"));
-      processes.add(JavaProcess.builder("SdkLoad", logs.get(index)).addArguments(endpoints, "lookups", "2", "1").start());
+      processes.add(
+          JavaProcess.builder("SdkLoad", logs.get(index))
+              .addArguments(endpoints, "lookups", "2", "1")
+              .start());
     }
     for (JavaProcess process : processes) {
       while (process.isAlive()) {
