@@ -13,6 +13,8 @@ const PERMANENT_CODES = [
   grpc.status.INVALID_ARGUMENT,
   grpc.status.NOT_FOUND,
   grpc.status.FAILED_PRECONDITION,
+  grpc.status.ABORTED,
+  grpc.status.OUT_OF_RANGE,
   grpc.status.UNAUTHENTICATED,
   grpc.status.PERMISSION_DENIED,
 ];

@@ -2,10 +2,12 @@
 import { randomBytes } from "node:crypto";
 import { callUnary, connectNode, runOnEveryNode } from "./cluster";
 import type { ConsumeResponse__Output as ConsumeResponse } from "./generated/factd/v1/ConsumeResponse";
+import type { CreateRequestIdResponse__Output as RequestId } from "./generated/factd/v1/CreateRequestIdResponse";
 
 async function runSubscriber(address: string, name: string, prefix: string): Promise<void> {
   const seed = connectNode(address);
-  await callUnary((options, done) => seed.subscribe({ name, prefix }, options, done));
+  const { requestId } = await callUnary<RequestId>((options, done) => seed.createRequestId({}, options, done));
+  await callUnary((options, done) => seed.subscribe({ name, prefix, requestId }, options, done));
   const consumerId = randomBytes(8).readBigUInt64LE().toString();
   await runOnEveryNode(seed, async (node) => {
     const stream = node.consume();

@@ -6,6 +6,8 @@ import dev.factd.client.internal.Failures;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.CreateRequestIdRequest;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
@@ -38,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * The asynchronous calls of a {@link FactdClient}. Thread-safe. A future fails with a {@link
@@ -76,7 +79,7 @@ public final class AsyncFactdClient {
     return writes.submitWrite(request, timeoutNanos);
   }
 
-  /** Stores an evidence record. The response's revision is its new version. */
+  /** Stores an evidence record. */
   public CompletableFuture<WriteResponse> put(String key, ByteString value) {
     return writeChange(createPut(key, value));
   }
@@ -166,9 +169,16 @@ public final class AsyncFactdClient {
    * the call is safe. {@code created_count} omits facts that a retried attempt created.
    */
   public CompletableFuture<DefineResponse> defineAll(List<Definition> definitions) {
-    return BulkDefine.defineAll(
-        definitions,
-        chunk -> unaryCalls.submitChange(FactdGrpc.getDefineMethod(), chunk, timeoutNanos));
+    return BulkDefine.defineAll(definitions, this::defineChunk);
+  }
+
+  private CompletableFuture<DefineResponse> defineChunk(DefineRequest chunk) {
+    return unaryCalls.submitOrderedChange(
+        FactdGrpc.getGetMethod(),
+        GetRequest.getDefaultInstance(),
+        FactdGrpc.getDefineMethod(),
+        base -> chunk.toBuilder().setBaseRevision(base.getRevision()).build(),
+        timeoutNanos);
   }
 
   /** Looks up a fact. The status is VALID, STALE, FAILED or NOT_FOUND. */
@@ -201,17 +211,26 @@ public final class AsyncFactdClient {
 
   /** Creates a durable subscription to facts with a key prefix, unless it exists. */
   public CompletableFuture<SubscribeResponse> subscribe(String name, String prefix) {
-    return unaryCalls.submitChange(
+    return changeSubscription(
         FactdGrpc.getSubscribeMethod(),
-        SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build(),
-        timeoutNanos);
+        id ->
+            SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).setRequestId(id).build());
   }
 
   /** Deletes a subscription and its backlog. */
   public CompletableFuture<UnsubscribeResponse> unsubscribe(String name) {
-    return unaryCalls.submitChange(
+    return changeSubscription(
         FactdGrpc.getUnsubscribeMethod(),
-        UnsubscribeRequest.newBuilder().setName(name).build(),
+        id -> UnsubscribeRequest.newBuilder().setName(name).setRequestId(id).build());
+  }
+
+  private <Q, R> CompletableFuture<R> changeSubscription(
+      MethodDescriptor<Q, R> method, LongFunction<Q> requestFactory) {
+    return unaryCalls.submitOrderedChange(
+        FactdGrpc.getCreateRequestIdMethod(),
+        CreateRequestIdRequest.getDefaultInstance(),
+        method,
+        response -> requestFactory.apply(response.getRequestId()),
         timeoutNanos);
   }
 

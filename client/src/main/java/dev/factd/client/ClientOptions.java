@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long a call is retried; a lookup's wait time is added to it
  * @param isPinned use the only endpoint for every call, with no discovery and no failover
  * @param caFile PEM certificates that sign the nodes' certificates; null means plaintext
- * @param token the bearer token that every call carries; surrounding whitespace is removed
+ * @param token the bearer token that every call carries; it needs {@code caFile}; surrounding
+ *     whitespace is removed
  * @param maxPendingCount the limit of unfinished calls, for lookups, writes and other calls each
  */
 public record ClientOptions(

@@ -74,7 +74,7 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.write(request));
   }
 
-  /** Stores an evidence record. The response's revision is its new version. */
+  /** Stores an evidence record. */
   public WriteResponse put(String key, ByteString value) {
     return cluster.await(() -> asyncClient.put(key, value));
   }
@@ -86,8 +86,8 @@ public final class FactdClient implements AutoCloseable {
 
   /**
    * Stores a record if its version is {@code expectedVersion}, where 0 means absent. Otherwise the
-   * outcome is CONDITION_FAILED. Take the version from {@link #get}, or from the revision of a
-   * write whose {@code is_overwritten} is false.
+   * outcome is CONDITION_FAILED. Take the version from an {@link EvidenceRecord} or a {@link
+   * WriteResponse}.
    */
   public WriteResponse compareAndSet(String key, long expectedVersion, ByteString value) {
     return cluster.await(() -> asyncClient.compareAndSet(key, expectedVersion, value));

@@ -118,11 +118,12 @@ public final class NoticeConsumer implements AutoCloseable {
 
   private void runConsumer(Iterator<Runnable> initialSteps) {
     try {
+      // The streams open first, or a temporary subscription could expire during a long scan.
+      if (!cluster.execute(streams::start)) {
+        throw Failures.createClosed();
+      }
       while (!isStopping && initialSteps.hasNext()) {
         initialSteps.next().run();
-      }
-      if (!isStopping && !cluster.execute(streams::start)) {
-        throw Failures.createClosed();
       }
       while (!isStopping) {
         Delivery delivery = deliveries.take();

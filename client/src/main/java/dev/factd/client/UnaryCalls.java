@@ -1,9 +1,12 @@
 package dev.factd.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Failures;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.client.internal.PeriodicTask;
+import dev.factd.protocol.ErrorCode;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
@@ -13,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +47,32 @@ final class UnaryCalls implements Cluster.Listener {
 
   <Q, R> CompletableFuture<R> submitRead(
       MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-    return submitCall(new Call<>(method, request, false, timeoutNanos));
+    return submitCall(new Call<>(method, request, null, false, timeoutNanos));
   }
 
   <Q, R> CompletableFuture<R> submitChange(
       MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-    return submitCall(new Call<>(method, request, true, timeoutNanos));
+    return submitCall(new Call<>(method, request, null, true, timeoutNanos));
+  }
+
+  /**
+   * Sends a change that no abandoned attempt can repeat over a later one. {@code requestFactory}
+   * builds it from the response to a call of {@code baseMethod}, which supplies a base revision or
+   * request id, and is repeated only if that has expired.
+   */
+  <P, B, Q, R> CompletableFuture<R> submitOrderedChange(
+      MethodDescriptor<P, B> baseMethod,
+      P baseRequest,
+      MethodDescriptor<Q, R> method,
+      Function<B, Q> requestFactory,
+      long timeoutNanos) {
+    LongFunction<CompletableFuture<Q>> requestLoader =
+        remainingNanos -> {
+          Call<P, B> baseCall = new Call<>(baseMethod, baseRequest, null, false, remainingNanos);
+          pendingCount.incrementAndGet(); // The limit has already admitted the change.
+          return queueCall(baseCall).thenApply(requestFactory);
+        };
+    return submitCall(new Call<>(method, null, requestLoader, true, timeoutNanos));
   }
 
   @Override
@@ -67,6 +92,10 @@ final class UnaryCalls implements Cluster.Listener {
       pendingCount.decrementAndGet();
       return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
     }
+    return queueCall(call);
+  }
+
+  private <R> CompletableFuture<R> queueCall(Call<?, R> call) {
     return cluster.execute(() -> startCall(call))
         ? call.future
         : CompletableFuture.failedFuture(Failures.createClosed());
@@ -91,9 +120,14 @@ final class UnaryCalls implements Cluster.Listener {
   private final class Call<Q, R> {
     final CompletableFuture<R> future = new CompletableFuture<>();
     final MethodDescriptor<Q, R> method;
-    final Q request;
+    final @Nullable LongFunction<CompletableFuture<Q>> requestLoader;
     final boolean isChange;
     final long deadlineNanos;
+
+    /** Null until {@link #requestLoader} has supplied it. */
+    @Nullable Q request;
+
+    boolean isLoadingRequest;
     int unresolvedAttemptCount;
     long sentNanos;
 
@@ -103,14 +137,45 @@ final class UnaryCalls implements Cluster.Listener {
     @Nullable NodeConnection failedNode;
     @Nullable FactdException lastError;
 
-    Call(MethodDescriptor<Q, R> method, Q request, boolean isChange, long timeoutNanos) {
+    Call(
+        MethodDescriptor<Q, R> method,
+        @Nullable Q request,
+        @Nullable LongFunction<CompletableFuture<Q>> requestLoader,
+        boolean isChange,
+        long timeoutNanos) {
       this.method = method;
       this.request = request;
+      this.requestLoader = requestLoader;
       this.isChange = isChange;
       this.deadlineNanos = System.nanoTime() + timeoutNanos;
     }
 
+    void loadRequest() {
+      if (isLoadingRequest) {
+        return;
+      }
+      isLoadingRequest = true;
+      var unused =
+          requireNonNull(requestLoader)
+              .apply(deadlineNanos - System.nanoTime())
+              .whenCompleteAsync(this::acceptRequest, cluster::execute);
+    }
+
+    void acceptRequest(@Nullable Q created, @Nullable Throwable error) {
+      isLoadingRequest = false;
+      request = created;
+      if (error != null) {
+        failCall((FactdException) requireNonNull(error.getCause()));
+      } else if (!future.isDone()) {
+        sendAttempt();
+      }
+    }
+
     void sendAttempt() {
+      if (request == null) {
+        loadRequest();
+        return;
+      }
       // Until the topology is known, the connection to a seed endpoint may be replaced.
       if (isChange && !cluster.hasTopology()) {
         return;
@@ -133,6 +198,9 @@ final class UnaryCalls implements Cluster.Listener {
     }
 
     void checkProgress(long nowNanos) {
+      if (isLoadingRequest) {
+        return; // That call has the same deadline, and knows the cause of a timeout.
+      }
       if (nowNanos - deadlineNanos >= 0 || cluster.findRejection() != null) {
         failCall(cluster.createTimeout(lastError));
       } else if (node == null) {
@@ -167,6 +235,9 @@ final class UnaryCalls implements Cluster.Listener {
         lastError = error;
         failedNode = target;
         node = null;
+        if (error.getCode() == ErrorCode.ERROR_CODE_REQUEST_EXPIRED && requestLoader != null) {
+          request = null;
+        }
         target.getHealth().sendProbe();
       }
     }

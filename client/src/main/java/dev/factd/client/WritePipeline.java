@@ -260,6 +260,16 @@ final class WritePipeline implements Cluster.Listener {
                     + write.keys.get(response.getFailedIndex())
                     + "' has the same 64-bit hash as another stored key"));
       }
+      case WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES -> {
+        write.unresolvedAttemptCount--;
+        failWrite(
+            write,
+            new PermanentException(
+                ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+                "the write would exceed the limit of "
+                    + Limits.MAX_HOLD_POLICY_COUNT
+                    + " hold policies"));
+      }
       case WRITE_OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
           failWrite(
               write,

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import io.grpc.Status;
 import java.nio.file.Path;
@@ -88,19 +89,60 @@ class FactdClientTest extends ClientTestBase {
   }
 
   @Test
-  void invalidTokenFailsEveryKindOfCallPermanently() {
-    cluster.requiredToken = "secret";
+  void tokenWithoutCaFileIsNeverSent() {
     ClientOptions options = cluster.getOptions(0).withToken("secret");
+
     assertThat(options.toString()).doesNotContain("secret");
-    assertThat(connectClient(options).getTopology().getNodesCount()).isEqualTo(3);
-    FactdClient client = connectClient(options.withToken("wrong").withTimeout(Duration.ofHours(1)));
+    assertThatThrownBy(() -> connectClient(options))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("needs a CA file");
+  }
+
+  @Test
+  void defineKeepsItsBaseRevisionUntilThatExpires() throws Exception {
+    var future =
+        connectClient(cluster.getOptions(0).withPinned(true).withMaxPendingCount(1))
+            .async()
+            .defineAll(createDefinitions(1, 0));
+    var first = cluster.defines.takeExchange();
+    cluster.revision = 200;
+    first.failStream(Status.UNAVAILABLE);
+    var second = cluster.defines.takeExchange();
+    second.failStream(Status.ABORTED);
+    var third = cluster.defines.takeExchange();
+    completeCall(third, DefineResponse.newBuilder().setCreatedCount(1).build());
+
+    assertThat(List.of(first, second, third))
+        .extracting(exchange -> exchange.request().getBaseRevision())
+        .containsExactly(100L, 100L, 200L);
+    assertThat(future.join().getCreatedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void subscribeKeepsItsRequestIdAcrossAttempts() throws Exception {
+    var unused = connectPinnedClient().async().subscribe("name", "");
+    var first = cluster.subscribes.takeExchange();
+    cluster.revision = 200;
+    first.failStream(Status.UNAVAILABLE);
+
+    assertThat(first.request().getRequestId()).isEqualTo(100);
+    assertThat(cluster.subscribes.takeExchange().request()).isEqualTo(first.request());
+  }
+
+  @Test
+  void invalidTokenFailsEveryKindOfCallPermanently() {
+    cluster.isAccessDenied = true;
+    FactdClient client = connectClient(cluster.getOptions(0).withTimeout(Duration.ofHours(1)));
+
     for (Runnable call :
         List.<Runnable>of(
             () -> client.lookup("key"),
             () -> client.delete("key"),
             () -> client.subscribe("name", ""))) {
       assertThatThrownBy(call::run)
-          .isInstanceOf(PermanentException.class)
+          .isInstanceOfSatisfying(
+              PermanentException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.ERROR_CODE_ACCESS_DENIED))
           .hasMessageContaining("invalid token");
     }
   }

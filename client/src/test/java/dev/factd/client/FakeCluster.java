@@ -3,6 +3,8 @@ package dev.factd.client;
 import com.google.common.net.HostAndPort;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.CreateRequestIdRequest;
+import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.EvidenceRecord;
@@ -58,7 +60,7 @@ public final class FakeCluster implements AutoCloseable {
 
   public volatile int leaderId;
   public volatile long revision = 100;
-  public volatile String requiredToken;
+  public volatile boolean isAccessDenied;
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<NodeInfo> nodes = new CopyOnWriteArrayList<>();
 
@@ -122,9 +124,7 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-      String header =
-          headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
-      if (requiredToken == null || ("Bearer " + requiredToken).equals(header)) {
+      if (!isAccessDenied) {
         return next.startCall(call, headers);
       }
       call.close(Status.UNAUTHENTICATED.withDescription("invalid token"), new Metadata());
@@ -168,6 +168,7 @@ public final class FakeCluster implements AutoCloseable {
         respond(
             responses,
             GetResponse.newBuilder()
+                .setRevision(revision)
                 .addRecords(EvidenceRecord.newBuilder().setVersion(nodeId))
                 .build());
       }
@@ -181,6 +182,12 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> responses) {
       callUnary(subscribes, request, responses);
+    }
+
+    @Override
+    public void createRequestId(
+        CreateRequestIdRequest request, StreamObserver<CreateRequestIdResponse> responses) {
+      respond(responses, CreateRequestIdResponse.newBuilder().setRequestId(revision).build());
     }
 
     @Override

@@ -17,6 +17,13 @@ public final class Limits {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   public static final int MAX_WAIT_MILLIS = 300_000;
+  public static final int MAX_SUBSCRIPTION_COUNT = 1024;
+  public static final int MAX_HOLD_POLICY_COUNT = 1024;
+
+  /**
+   * A subscription whose name starts with this is deleted if it is abandoned or fills the outbox.
+   */
+  public static final String TEMPORARY_SUBSCRIPTION_PREFIX = "temporary/";
 
   private Limits() {}
 }

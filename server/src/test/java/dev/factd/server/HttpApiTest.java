@@ -60,7 +60,7 @@ final class HttpApiTest {
   @Test
   void writesReadsAndDeletesEvidence() throws Exception {
     String path = "/v1/evidence/rate/%E2%82%AC+1";
-    long version = sendJson(200, "PUT", path + "?version=0", "1.08").get("revision").asLong();
+    long version = sendJson(200, "PUT", path + "?version=0", "1.08").get("version").asLong();
     assertThat(sendJson(200, "GET", path, ""))
         .hasToString("{\"key\":\"rate/€+1\",\"version\":" + version + ",\"value\":\"1.08\"}");
     assertThat(sendJson(409, "PUT", path + "?version=0", "2").get("outcome").asText())

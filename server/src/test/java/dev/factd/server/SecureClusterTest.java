@@ -81,7 +81,7 @@ final class SecureClusterTest {
                   "GetNodeStatus"),
           "writer", List.of("Write", "StreamWrites", "Define"),
           "worker", List.of("Work"),
-          "subscriber", List.of("Subscribe", "Unsubscribe", "Consume"));
+          "subscriber", List.of("Subscribe", "Unsubscribe", "CreateRequestId", "Consume"));
 
   private static TestCluster cluster;
   private static ManagedChannel channel;

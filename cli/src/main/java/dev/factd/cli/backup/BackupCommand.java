@@ -1,14 +1,11 @@
 package dev.factd.cli.backup;
 
-import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ConnectionOptions;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
-import dev.factd.client.PermanentException;
 import dev.factd.client.RetryableException;
-import dev.factd.client.internal.Failures;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.server.backup.BackupDirectory;
@@ -19,12 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -129,23 +124,11 @@ public final class BackupCommand {
         description = "The replica count: 1, 3 or 5. Default: that of the backup.")
     private @Nullable Integer replicaCount;
 
-    @Option(
-        names = "--subscription",
-        paramLabel = "NAME",
-        description = "A subscription that was created after the backup. Repeatable.")
-    private Set<String> laterSubscriptions = new HashSet<>();
-
     @Override
     public Integer call() throws IOException {
-      for (String name : laterSubscriptions) {
-        PermanentException error = Failures.validateKey(name);
-        if (error != null) {
-          throw CommandException.invalidInput("invalid --subscription: " + error.getMessage());
-        }
-      }
       Restorer restorer = new Restorer(outputDirectory, nodes, replicaCount);
       Restorer.Result result =
-          restorer.restoreBackup(new BackupDirectory(directory), laterSubscriptions, Instant.now());
+          restorer.restoreBackup(new BackupDirectory(directory), Instant.now());
       StringBuilder text =
           new StringBuilder("Restored " + directory + ": " + formatSummary(result.backup()))
               .append(

@@ -81,7 +81,9 @@ public final class ErrorReporter
               message
                   + "\nCheck that a majority of the nodes run, and check --endpoints or FACTD_ENDPOINTS."
                   + "\nSet --ca-file or FACTD_CA_FILE if and only if the nodes use TLS.");
-      case ERROR_CODE_OVERLOADED -> new CommandException(ExitStatus.UNAVAILABLE, message);
+      case ERROR_CODE_ACCESS_DENIED -> new CommandException(ExitStatus.ACCESS_DENIED, message);
+      case ERROR_CODE_OVERLOADED, ERROR_CODE_REQUEST_EXPIRED ->
+          new CommandException(ExitStatus.UNAVAILABLE, message);
       case ERROR_CODE_OUTCOME_UNKNOWN -> new CommandException(ExitStatus.OUTCOME_UNKNOWN, message);
       default -> new CommandException(ExitStatus.FAILURE, message);
     };

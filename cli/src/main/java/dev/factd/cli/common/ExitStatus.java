@@ -19,5 +19,8 @@ public final class ExitStatus {
   /** A fact is STALE or FAILED. */
   public static final int NOT_VALID = 7;
 
+  /** The token is missing or unknown, or lacks the role. */
+  public static final int ACCESS_DENIED = 8;
+
   private ExitStatus() {}
 }

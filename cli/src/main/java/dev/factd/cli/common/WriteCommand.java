@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A command that applies changes in one atomic write, and prints its revision. */
+/** A command that applies changes in one atomic write, and prints the new version. */
 public abstract class WriteCommand extends ClientCommand {
   @Option(
       names = "--if",
@@ -47,13 +47,15 @@ public abstract class WriteCommand extends ClientCommand {
               .formatted(condition.getKey(), condition.getVersion(), response.getRevision()));
     }
     printResult(
-        "revision "
-            + response.getRevision()
-            + (response.getIsOverwritten() ? " (overwritten by a later write)" : ""),
+        response.getIsOverwritten()
+            ? "overwritten by a later write"
+            : "version " + response.getVersion(),
         () ->
             Map.of(
                 "revision",
                 response.getRevision(),
+                "version",
+                response.getVersion(),
                 "held_ms",
                 response.getHeldMs(),
                 "is_overwritten",

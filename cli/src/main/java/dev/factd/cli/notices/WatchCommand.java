@@ -8,6 +8,7 @@ import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ScannedFact;
@@ -59,7 +60,7 @@ public final class WatchCommand extends ClientCommand {
       consumeNotices(client, subscription, prefix != null);
       return ExitStatus.OK;
     }
-    String name = "watch-" + UUID.randomUUID();
+    String name = Limits.TEMPORARY_SUBSCRIPTION_PREFIX + "watch-" + UUID.randomUUID();
     try (ShutdownAction _ = new ShutdownAction(() -> client.unsubscribe(name))) {
       consumeNotices(client, name, true);
     }

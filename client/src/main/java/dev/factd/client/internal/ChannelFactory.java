@@ -1,5 +1,7 @@
 package dev.factd.client.internal;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.Limits;
@@ -30,6 +32,9 @@ public final class ChannelFactory {
   public ChannelFactory(ClientOptions options, EventLoop loop) {
     this.loop = loop;
     Path caFile = options.caFile();
+    checkArgument(
+        options.token() == null || caFile != null,
+        "a token needs a CA file: without TLS, it would be sent unencrypted");
     try {
       credentials =
           caFile == null

@@ -32,6 +32,7 @@ public final class Failures {
     return code == ErrorCode.ERROR_CODE_INVALID_ARGUMENT
         || code == ErrorCode.ERROR_CODE_NOT_FOUND
         || code == ErrorCode.ERROR_CODE_FAILED_PRECONDITION
+        || code == ErrorCode.ERROR_CODE_ACCESS_DENIED
         || code == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED;
   }
 
@@ -49,6 +50,8 @@ public final class Failures {
           case INVALID_ARGUMENT -> ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
           case NOT_FOUND -> ErrorCode.ERROR_CODE_NOT_FOUND;
           case OUT_OF_RANGE -> ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED;
+          case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorCode.ERROR_CODE_ACCESS_DENIED;
+          case ABORTED -> ErrorCode.ERROR_CODE_REQUEST_EXPIRED;
           case RESOURCE_EXHAUSTED -> ErrorCode.ERROR_CODE_OVERLOADED;
           default ->
               isPermanent(status)

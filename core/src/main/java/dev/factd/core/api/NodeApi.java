@@ -4,6 +4,7 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.ExplainRequest;
@@ -61,6 +62,8 @@ public interface NodeApi {
   CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request);
 
   CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request);
+
+  CompletableFuture<CreateRequestIdResponse> createRequestId();
 
   Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink);
 

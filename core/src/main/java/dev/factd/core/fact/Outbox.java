@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.NoticeLog;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.NoticeBatch;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -28,6 +29,7 @@ public final class Outbox {
   private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
   // The subscriptions that a restore has interrupted. They get no notices until they are deleted.
   private final SortedSet<String> unsynchronizedNames = new TreeSet<>();
+  private final SubscriptionChanges changes = new SubscriptionChanges();
   private boolean isRestored;
   private long lastVersion;
 
@@ -52,9 +54,27 @@ public final class Outbox {
     return Collections.unmodifiableSet(unsynchronizedNames);
   }
 
-  /** Whether the cluster was restored from a backup, which lacks later subscriptions. */
-  public boolean isRestored() {
-    return isRestored;
+  public SubscriptionChanges getChanges() {
+    return changes;
+  }
+
+  /**
+   * Whether {@code name} must be unsubscribed before it can be subscribed. A backup lacks later
+   * subscriptions, so after a restore any name may belong to a subscriber with a void copy.
+   */
+  public boolean needsResynchronization(String name) {
+    return isRestored
+        && !isTemporary(name)
+        && !subscriptions.containsKey(name)
+        && !changes.hasChangeSince(name, 0);
+  }
+
+  public static boolean isTemporary(String name) {
+    return name.startsWith(Limits.TEMPORARY_SUBSCRIPTION_PREFIX);
+  }
+
+  public boolean isAtSubscriptionLimit() {
+    return subscriptions.size() >= Limits.MAX_SUBSCRIPTION_COUNT;
   }
 
   public @Nullable Subscription findSlowestSubscription() {
@@ -80,13 +100,24 @@ public final class Outbox {
     }
   }
 
-  void subscribe(String name, String prefix) {
-    if (!unsynchronizedNames.contains(name)) {
+  void subscribe(String name, String prefix, long requestId) {
+    Subscription stored = subscriptions.get(name);
+    boolean isAllowed =
+        stored != null
+            ? stored.prefix().equals(prefix)
+            : !needsResynchronization(name) && !isAtSubscriptionLimit();
+    if (isAllowed && requestId > changes.getLastId(name)) {
+      changes.addChange(name, requestId);
       subscriptions.putIfAbsent(name, new Subscription(name, prefix, lastVersion));
     }
   }
 
-  void unsubscribe(String name) {
+  /** Wins against a subscribe with the same {@code requestId}. */
+  void unsubscribe(String name, long requestId) {
+    if (requestId < changes.getLastId(name)) {
+      return;
+    }
+    changes.addChange(name, requestId);
     subscriptions.remove(name);
     unsynchronizedNames.remove(name);
     trimLog();
@@ -107,6 +138,7 @@ public final class Outbox {
   void resetForRestore(long baseVersion, Set<String> names) {
     subscriptions.clear();
     unsynchronizedNames.addAll(names);
+    changes.evictThrough(baseVersion);
     isRestored = true;
     lastVersion = baseVersion;
   }
@@ -124,6 +156,7 @@ public final class Outbox {
     Outbox copy = new Outbox(otherLog);
     copy.unsynchronizedNames.addAll(unsynchronizedNames);
     copy.isRestored = isRestored;
+    copy.changes.copyFrom(changes);
     copy.subscriptions.putAll(subscriptions);
     copy.lastVersion = lastVersion;
     return copy;
@@ -138,6 +171,7 @@ public final class Outbox {
       output.writeUTF(subscription.prefix());
       output.writeLong(subscription.cursor());
     }
+    changes.writeTo(output);
     output.writeBoolean(isRestored);
     output.writeInt(unsynchronizedNames.size());
     for (String name : unsynchronizedNames) {
@@ -159,6 +193,7 @@ public final class Outbox {
       String name = input.readUTF();
       subscriptions.put(name, new Subscription(name, input.readUTF(), input.readLong()));
     }
+    changes.readFrom(input);
     isRestored = input.readBoolean();
     for (int count = input.readInt(); count > 0; count--) {
       unsynchronizedNames.add(input.readUTF());

@@ -30,7 +30,9 @@ public final class ShardBackup {
 
   public Set<String> getSubscriptionNames() {
     Outbox outbox = store.getOutbox();
-    return Sets.union(outbox.getSubscriptions().keySet(), outbox.getUnsynchronizedNames());
+    return Sets.filter(
+        Sets.union(outbox.getSubscriptions().keySet(), outbox.getUnsynchronizedNames()),
+        name -> !Outbox.isTemporary(name));
   }
 
   public LongList collectHashes() {

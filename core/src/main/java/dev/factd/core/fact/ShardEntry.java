@@ -64,12 +64,12 @@ public final class ShardEntry {
     writer.writeVarint(NOTICES).writeVarint(batch.getLastVersion()).writeBytes(batch.toByteArray());
   }
 
-  public void subscribe(String name, String prefix) {
-    writeName(SUBSCRIBE, name).writeBytes(ByteString.copyFromUtf8(prefix));
+  public void subscribe(String name, String prefix, long requestId) {
+    writeName(SUBSCRIBE, name).writeBytes(ByteString.copyFromUtf8(prefix)).writeVarint(requestId);
   }
 
-  public void unsubscribe(String name) {
-    writeName(UNSUBSCRIBE, name);
+  public void unsubscribe(String name, long requestId) {
+    writeName(UNSUBSCRIBE, name).writeVarint(requestId);
   }
 
   public void advanceCursor(String name, long version) {
@@ -109,8 +109,8 @@ public final class ShardEntry {
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
         case DROP_SEGMENT -> store.getSegments().dropIfUnreferenced(reader.readLong());
         case NOTICES -> outbox.appendNotices(reader.readVarint(), reader.readBytes());
-        case SUBSCRIBE -> outbox.subscribe(readText(reader), readText(reader));
-        case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader));
+        case SUBSCRIBE -> outbox.subscribe(readText(reader), readText(reader), reader.readVarint());
+        case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
         case SWEEP -> store.recordSweep(reader.readVarint());
         default -> throw new IllegalStateException("unknown shard log operation " + operation);

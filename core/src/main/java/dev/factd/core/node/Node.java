@@ -17,6 +17,8 @@ import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.CreateRequestIdRequest;
+import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
@@ -33,7 +35,6 @@ import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ShardInfo;
-import dev.factd.protocol.Slots;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
@@ -41,18 +42,13 @@ import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
-import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -64,16 +60,16 @@ public final class Node implements NodeApi {
 
   private final Member member;
   private final LookupHandler lookups;
+  private final ClusterCalls calls;
+  private final ClientWrites writes;
   private final Admission admission = new Admission("request bytes", 256 << 20);
-
-  // Identify the writes that come without an id, which this node may have to send again.
-  private final long clientId;
-  private final AtomicLong lastSequence = new AtomicLong();
 
   public Node(NodeConfig config, Environment environment) {
     SplittableRandom random = new SplittableRandom(environment.getRandomSeed());
-    this.clientId = random.nextLong() | 1;
+    long clientId = random.nextLong() | 1;
     this.member = new Member(config, environment, random);
+    this.calls = new ClusterCalls(member);
+    this.writes = new ClientWrites(member, calls, clientId);
     this.lookups = new LookupHandler(member, member.loop, member.calls);
   }
 
@@ -91,7 +87,7 @@ public final class Node implements NodeApi {
 
   /** Captures the evidence after a barrier. The caller must close the result. */
   public CompletableFuture<StateMachine.Snapshot> captureRootBackup() {
-    return readAfterBarrier(member.root::captureBackup);
+    return calls.readAfterBarrier(member.root::captureBackup);
   }
 
   /** Captures a shard if this node leads it. The caller must close the result. */
@@ -131,59 +127,14 @@ public final class Node implements NodeApi {
     return result;
   }
 
-  /** Runs {@code reader} on the node loop after a barrier. */
-  private <T> CompletableFuture<T> readAfterBarrier(Supplier<T> reader) {
-    CompletableFuture<T> future = new CompletableFuture<>();
-    member
-        .getBarrier()
-        .await(
-            () -> {
-              try {
-                future.complete(reader.get());
-              } catch (RequestException e) {
-                future.completeExceptionally(e);
-              }
-            },
-            future::completeExceptionally);
-    return future;
-  }
-
-  /** Calls shard leaders after a barrier, so the layout is current and a minority refuses. */
-  private <T> CompletableFuture<T> callAfterBarrier(Supplier<CompletableFuture<T>> caller) {
-    return readAfterBarrier(() -> caller).thenCompose(Supplier::get);
-  }
-
-  private static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
-  }
-
-  private int getShard(String key) {
-    return Slots.getShard(key.getBytes(StandardCharsets.UTF_8), member.getShardCount());
-  }
-
   @Override
   public CompletableFuture<WriteResponse> write(WriteRequest request) {
     return admit(
         request,
         () -> {
           Requests.checkWrite(request);
-          CompletableFuture<WriteResponse> future = new CompletableFuture<>();
-          member.loop.execute(() -> member.root.submitWrite(withId(request), future));
-          return future;
+          return writes.submitWrite(request);
         });
-  }
-
-  private WriteRequest withId(WriteRequest request) {
-    if (request.hasId()) {
-      return request;
-    }
-    WriteId.Builder id =
-        WriteId.newBuilder()
-            .setClientId(clientId)
-            .setSequence(lastSequence.incrementAndGet())
-            .setBaseRevision(member.getEvidence().getRevision());
-    return request.toBuilder().setId(id).build();
   }
 
   @Override
@@ -193,7 +144,8 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkBatch("keys", request.getKeysCount(), request);
           request.getKeysList().forEach(key -> Requests.checkKey("key", key));
-          return readAfterBarrier(() -> EvidenceReader.getRecords(member.getEvidence(), request));
+          return calls.readAfterBarrier(
+              () -> EvidenceReader.getRecords(member.getEvidence(), request));
         });
   }
 
@@ -203,7 +155,8 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
-          return readAfterBarrier(() -> EvidenceReader.scanRecords(member.getEvidence(), request));
+          return calls.readAfterBarrier(
+              () -> EvidenceReader.scanRecords(member.getEvidence(), request));
         });
   }
 
@@ -214,34 +167,13 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkBatch("definitions", request.getDefinitionsCount(), request);
           request.getDefinitionsList().forEach(Requests::checkDefinition);
-          return callAfterBarrier(() -> defineInShards(request)).thenApply(Node::mergeDefines);
+          return calls.callOwners(
+              request.getDefinitionsList(),
+              Definition::getKey,
+              part ->
+                  ShardRequest.newBuilder()
+                      .setDefine(request.toBuilder().clearDefinitions().addAllDefinitions(part)));
         });
-  }
-
-  private CompletableFuture<List<ShardReply>> defineInShards(DefineRequest request) {
-    Map<Integer, DefineRequest.Builder> parts = new TreeMap<>();
-    for (Definition definition : request.getDefinitionsList()) {
-      parts
-          .computeIfAbsent(getShard(definition.getKey()), _ -> DefineRequest.newBuilder())
-          .addDefinitions(definition);
-    }
-    return awaitAll(
-        parts.entrySet().stream()
-            .map(
-                part ->
-                    member.calls.call(
-                        part.getKey(), ShardRequest.newBuilder().setDefine(part.getValue())))
-            .toList());
-  }
-
-  private static DefineResponse mergeDefines(List<ShardReply> replies) {
-    DefineResponse.Builder response = DefineResponse.newBuilder();
-    for (ShardReply reply : replies) {
-      response
-          .setCreatedCount(response.getCreatedCount() + reply.getDefine().getCreatedCount())
-          .addAllConflictingKeys(reply.getDefine().getConflictingKeysList());
-    }
-    return response.build();
   }
 
   @Override
@@ -256,7 +188,8 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkKey("key", request.getKey());
           ShardRequest.Builder call = ShardRequest.newBuilder().setExplain(request);
-          return callAfterBarrier(() -> member.calls.call(getShard(request.getKey()), call))
+          return calls
+              .callAfterBarrier(() -> member.calls.call(calls.getShard(request.getKey()), call))
               .thenApply(ShardReply::getExplain);
         });
   }
@@ -267,7 +200,8 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
-          return callAfterBarrier(
+          return calls
+              .callAfterBarrier(
                   () -> {
                     Requests.checkLimit("shard", request.getShard(), member.getShardCount() - 1);
                     return member.calls.call(
@@ -284,11 +218,9 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkKey("name", request.getName());
           Requests.checkPrefix("prefix", request.getPrefix());
-          // Shard 0 goes first, so that concurrent requests with different prefixes have one
-          // winner.
-          ShardRequest call = ShardRequest.newBuilder().setSubscribe(request).build();
-          return callAfterBarrier(() -> member.calls.call(0, call.toBuilder()))
-              .thenCompose(_ -> callShards(1, call))
+          return writes
+              .resolveRequestId(request.getRequestId())
+              .thenCompose(id -> subscribeInShards(request.toBuilder().setRequestId(id).build()))
               .thenApply(_ -> SubscribeResponse.getDefaultInstance());
         });
   }
@@ -299,14 +231,29 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkKey("name", request.getName());
-          ShardRequest call = ShardRequest.newBuilder().setUnsubscribe(request).build();
-          return callAfterBarrier(() -> callShards(0, call))
+          return writes
+              .resolveRequestId(request.getRequestId())
+              .thenApply(id -> request.toBuilder().setRequestId(id))
+              .thenCompose(
+                  call -> callShards(0, ShardRequest.newBuilder().setUnsubscribe(call).build()))
               .thenApply(_ -> UnsubscribeResponse.getDefaultInstance());
         });
   }
 
+  @Override
+  public CompletableFuture<CreateRequestIdResponse> createRequestId() {
+    return admit(CreateRequestIdRequest.getDefaultInstance(), writes::createRequestId)
+        .thenApply(id -> CreateRequestIdResponse.newBuilder().setRequestId(id).build());
+  }
+
+  /** Shard 0 goes first, so that concurrent requests with different prefixes have one winner. */
+  private CompletableFuture<List<ShardReply>> subscribeInShards(SubscribeRequest request) {
+    ShardRequest call = ShardRequest.newBuilder().setSubscribe(request).build();
+    return member.calls.call(0, call.toBuilder()).thenCompose(_ -> callShards(1, call));
+  }
+
   private CompletableFuture<List<ShardReply>> callShards(int firstShard, ShardRequest request) {
-    return awaitAll(
+    return ClusterCalls.awaitAll(
         IntStream.range(firstShard, member.getShardCount())
             .mapToObj(shard -> member.calls.call(shard, request.toBuilder()))
             .toList());
@@ -343,7 +290,8 @@ public final class Node implements NodeApi {
     return admit(
         request,
         () ->
-            callAfterBarrier(() -> member.membershipCalls.startCall(request))
+            calls
+                .callAfterBarrier(() -> member.membershipCalls.startCall(request))
                 .thenApplyAsync(_ -> buildTopology(), member.loop));
   }
 
@@ -378,7 +326,8 @@ public final class Node implements NodeApi {
 
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
-    return awaitAll(member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList())
+    return ClusterCalls.awaitAll(
+            member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList())
         .thenApplyAsync(
             shards -> {
               NodeStatus.Builder status =

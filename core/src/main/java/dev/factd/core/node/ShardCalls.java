@@ -40,15 +40,26 @@ final class ShardCalls {
     final long id;
     final int shard;
     final Call call;
+    final long startNanos;
     final long deadlineNanos;
     long resendNanos;
     @Nullable RequestException lastError;
 
-    Pending(long id, int shard, Call call, long deadlineNanos) {
+    Pending(long id, int shard, Call call, long startNanos, long timeoutNanos) {
       this.id = id;
       this.shard = shard;
       this.call = call;
-      this.deadlineNanos = deadlineNanos;
+      this.startNanos = startNanos;
+      this.deadlineNanos = startNanos + timeoutNanos;
+    }
+
+    /**
+     * Only a lost message needs a resend, so a waiting lookup backs off. It is still sent when its
+     * wait ends, in time for an answer.
+     */
+    long computeResendDelayNanos(long now) {
+      long waitNanos = deadlineNanos - TIMEOUT_NANOS - now;
+      return Math.max(RESEND_NANOS, Math.min((now - startNanos) / 2, waitNanos + RESEND_NANOS));
     }
   }
 
@@ -81,7 +92,7 @@ final class ShardCalls {
   void startCall(int shard, long timeoutNanos, Call call) {
     loop.execute(
         () -> {
-          Pending pending = new Pending(++lastId, shard, call, loop.getNanoTime() + timeoutNanos);
+          Pending pending = new Pending(++lastId, shard, call, loop.getNanoTime(), timeoutNanos);
           calls.put(pending.id, pending);
           sendRequest(pending);
         });
@@ -90,7 +101,7 @@ final class ShardCalls {
   /** Starts a call that has one reply. */
   CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
     CompletableFuture<ShardReply> future = new CompletableFuture<>();
-    boolean isRead = request.hasExplain() || request.hasScan();
+    boolean isRead = request.hasExplain() || request.hasScan() || request.hasCollisionQuery();
     startCall(
         shard,
         isRead ? TIMEOUT_NANOS : 3 * TIMEOUT_NANOS,
@@ -123,7 +134,7 @@ final class ShardCalls {
 
   private void sendRequest(Pending pending) {
     long now = loop.getNanoTime();
-    pending.resendNanos = now + RESEND_NANOS;
+    pending.resendNanos = now + pending.computeResendDelayNanos(now);
     int groupId = LeaderDirectory.getGroupId(pending.shard);
     Leadership leadership = directory.getLeadership(groupId);
     if (leadership == null) {

@@ -9,6 +9,7 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -59,7 +60,9 @@ final class RootState {
     }
     for (int index : overwrittenIndexes.stream().toArray()) {
       history.markOverwritten(entry.getWrites(index).getRequest().getId());
-      responses.set(index, responses.get(index).toBuilder().setIsOverwritten(true).build());
+      responses.set(
+          index,
+          WriteHistory.buildResponse(responses.get(index).toBuilder().setIsOverwritten(true)));
     }
     overwrittenIndexes.clear();
     LongArrayList changedHashes = new LongArrayList(stagedRows.keySet());
@@ -80,14 +83,17 @@ final class RootState {
     WriteResponse.Builder response =
         WriteResponse.newBuilder().setRevision(revision).setHeldMs(write.getHeldMs());
     if (history.isExpired(id)) {
-      return response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED).build();
+      return WriteHistory.buildResponse(
+          response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
     }
     long[] hashes = request.getChangesList().stream().mapToLong(Changes::getHash).toArray();
     checkWrite(request, hashes, response);
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
       for (int index = 0; index < hashes.length; index++) {
         long hash = hashes[index];
-        if (!history.claimKey(id, hash, revision)) {
+        // An invalidation replaces nothing, so it commutes with an earlier write that it overtakes.
+        if (!request.getChanges(index).hasInvalidateFact()
+            && !history.claimKey(id, hash, revision)) {
           overwrittenIndexes.set(writeIndex);
           continue;
         }
@@ -100,7 +106,7 @@ final class RootState {
       }
     }
     history.addResult(id, revision, response.getOutcome(), response.getFailedIndex());
-    return response.build();
+    return WriteHistory.buildResponse(response);
   }
 
   private @Nullable RootRecord getRow(long hash) {
@@ -122,8 +128,17 @@ final class RootState {
       }
     }
     Long2ObjectOpenHashMap<String> keysByHash = new Long2ObjectOpenHashMap<>(hashes.length);
+    int policyCount = holdPolicies.size();
     for (int index = 0; index < hashes.length; index++) {
       String key = ChangeKeys.getKey(request.getChanges(index));
+      if (request.getChanges(index).getSetHoldPolicy().hasMaxHoldMs()
+          && !holdPolicies.containsKey(key)
+          && ++policyCount > Limits.MAX_HOLD_POLICY_COUNT) {
+        response
+            .setOutcome(WriteOutcome.WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES)
+            .setFailedIndex(index);
+        return;
+      }
       String earlierKey = keysByHash.put(hashes[index], key);
       RootRecord record = getRow(hashes[index]);
       String existingKey = record != null ? record.key().toStringUtf8() : earlierKey;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * its client. It is replicated state. Runs on the node loop.
  */
 final class WriteHistory {
+  // The root log's first entry is never a write, so no record has this version.
+  private static final long UNMATCHABLE_VERSION = 1;
   private static final int CAPACITY = 1 << 20;
   // A result holds the outcome, then this flag, then the failed index.
   private static final int OVERWRITTEN_FLAG = 1 << 7;
@@ -49,12 +51,19 @@ final class WriteHistory {
     if (offset < 0) {
       return null;
     }
-    return WriteResponse.newBuilder()
-        .setRevision(ring[offset + 1])
-        .setOutcomeValue((int) ring[offset + 2] & (OVERWRITTEN_FLAG - 1))
-        .setIsOverwritten((ring[offset + 2] & OVERWRITTEN_FLAG) != 0)
-        .setFailedIndex((int) (ring[offset + 2] >>> FAILED_INDEX_SHIFT))
-        .build();
+    return buildResponse(
+        WriteResponse.newBuilder()
+            .setRevision(ring[offset + 1])
+            .setOutcomeValue((int) ring[offset + 2] & (OVERWRITTEN_FLAG - 1))
+            .setIsOverwritten((ring[offset + 2] & OVERWRITTEN_FLAG) != 0)
+            .setFailedIndex((int) (ring[offset + 2] >>> FAILED_INDEX_SHIFT)));
+  }
+
+  /** Sets {@code version}, so that only the writer of the stored value can replace it unread. */
+  static WriteResponse buildResponse(WriteResponse.Builder response) {
+    boolean isStored =
+        response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED && !response.getIsOverwritten();
+    return response.setVersion(isStored ? response.getRevision() : UNMATCHABLE_VERSION).build();
   }
 
   /** Whether an earlier attempt of this write may have left the history. */

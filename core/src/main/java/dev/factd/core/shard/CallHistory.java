@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Runs each changing call at most once in a term, and only in the term that its sender named. A
- * delayed copy of an answered define, subscribe or unsubscribe would otherwise undo a later change.
- * Runs on the shard loop.
+ * Runs each forwarded define at most once in a term, and only in the term that its sender named. A
+ * delayed copy of one without a base revision would otherwise undo a later delete. Runs on the
+ * shard loop.
  */
 final class CallHistory {
   private static final long MAX_BYTES = 8 << 20;

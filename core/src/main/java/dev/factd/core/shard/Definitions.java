@@ -1,14 +1,18 @@
 package dev.factd.core.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CollisionQuery;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Slots;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +20,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class Definitions {
   private final ShardLeader leader;
+  // Until a barrier completes in this term, this node's evidence table may lack a delete that an
+  // earlier leader logged. A redefinition of an absent fact is deferred until then.
+  private final LongLinkedOpenHashSet deferredHashes = new LongLinkedOpenHashSet();
+  private boolean hasPassedBarrier;
 
   Definitions(ShardLeader leader) {
     this.leader = leader;
   }
 
-  /** The response holds once everything written so far has applied. */
+  /** Call after a barrier that started in this term. */
+  void onBarrier() {
+    hasPassedBarrier = true;
+    while (!deferredHashes.isEmpty()) {
+      absorbRootRow(deferredHashes.removeFirstLong());
+    }
+  }
+
+  /** Whether every root row that was passed to {@link #absorbRootRow} is logged. */
+  boolean hasAbsorbedAll() {
+    return deferredHashes.isEmpty();
+  }
+
+  /** The response holds once everything written so far has applied. Throws REQUEST_EXPIRED. */
   DefineResponse define(DefineRequest request) {
     // Read before the root rows, so that a redefinition in between is absorbed later.
     long revision = leader.evidence.getRevision();
@@ -32,10 +53,43 @@ final class Definitions {
       long definitionRevision = Math.max(revision, absorbRootRow(hash));
       FactRecord existing = leader.log.getLatest(hash);
       if (existing == null) {
+        if (wasDeletedAfter(request.getBaseRevision(), hash)) {
+          continue; // The call took effect before that delete.
+        }
         writeDefinition(hash, leader.encoder.create(hash, definition, definitionRevision));
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
         response.addConflictingKeys(definition.getKey());
+      }
+    }
+    return response.build();
+  }
+
+  private boolean wasDeletedAfter(long baseRevision, long hash) {
+    if (baseRevision == 0) {
+      return false;
+    }
+    RootRecord row = leader.evidence.getRecord(hash);
+    if (row != null && row.isDeleted()) {
+      return row.valueVersion() > baseRevision;
+    }
+    if (baseRevision < leader.evidence.getDroppedThrough()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
+          "base_revision " + baseRevision + " is older than the last sweep of tombstones");
+    }
+    return false;
+  }
+
+  /** Lists the keys that have the hash of another fact of this shard. */
+  DefineResponse findCollisions(CollisionQuery query) {
+    DefineResponse.Builder response = DefineResponse.newBuilder();
+    for (String key : query.getKeysList()) {
+      long hash = KeyHash.of(KeyHash.FACT, key);
+      absorbRootRow(hash);
+      FactRecord record = leader.log.getLatest(hash);
+      if (record != null && !record.getKeyText().equals(key)) {
+        response.addConflictingKeys(key);
       }
     }
     return response.build();
@@ -73,7 +127,9 @@ final class Definitions {
       // node's root replica lags, and may catch up from a snapshot without that tombstone.
       return;
     }
-    if (!row.isDeleted()) {
+    if (record == null && !row.isDeleted() && !hasPassedBarrier) {
+      deferredHashes.add(hash);
+    } else if (!row.isDeleted()) {
       Definition definition = parseDefinition(row);
       writeDefinition(
           hash,

@@ -76,7 +76,7 @@ final class LeaderLookups {
 
   /** Call only after a barrier and a leadership check that started after the request arrived. */
   void receiveLookup(long callId, ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
-    // The origin repeats an unanswered call every second. Each copy replaces the last.
+    // The origin repeats an unanswered call. Each copy replaces the last.
     Call earlierCopy = calls.get(callId);
     if (earlierCopy != null) {
       List.copyOf(earlierCopy.waiters).forEach(this::removeWaiter);

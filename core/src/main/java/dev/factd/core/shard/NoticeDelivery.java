@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ final class NoticeDelivery {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
   private static final int MAX_BATCHES_PER_STEP = 64;
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long TEMPORARY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record SentBatch(long lastVersion, int byteCount) {}
 
@@ -35,11 +38,14 @@ final class NoticeDelivery {
     long acknowledgedVersion;
     long sentVersion;
     long unacknowledgedBytes;
+    // When a temporary subscription last had a consumer, or else when this feed began.
+    long consumedNanos;
 
     // The next batch has a matching notice, and waits for a consumer.
     boolean isStalled;
 
-    Feed(long cursor) {
+    Feed(long cursor, long now) {
+      consumedNanos = now;
       loggedVersion = cursor;
       acknowledgedVersion = cursor;
       sentVersion = cursor;
@@ -76,7 +82,7 @@ final class NoticeDelivery {
       Feed feed = feeds.get(subscription.name());
       // One entry may delete a subscription and create it again, with a later cursor.
       if (feed == null || feed.loggedVersion < subscription.cursor()) {
-        feed = new Feed(subscription.cursor());
+        feed = new Feed(subscription.cursor(), leader.loop.getNanoTime());
         feeds.put(subscription.name(), feed);
       }
       List<ConsumerSession> consumers =
@@ -104,7 +110,7 @@ final class NoticeDelivery {
       String name = session.hello.getSubscription();
       if (!outbox.getSubscriptions().containsKey(name)) {
         session.sink.fail(
-            outbox.isRestored()
+            outbox.needsResynchronization(name)
                 ? createResynchronizationError(name)
                 : new RequestException(
                     ErrorCode.ERROR_CODE_NOT_FOUND, "subscription " + name + " does not exist"));
@@ -112,15 +118,13 @@ final class NoticeDelivery {
     }
   }
 
-  RequestException createResynchronizationError(String name) {
-    String problem =
-        outbox.getUnsynchronizedNames().contains(name)
-            ? "is older than a restore from a backup. Delete it, create it again"
-            : "does not exist, and a restore from a backup may have lost it. Create it";
+  static RequestException createResynchronizationError(String name) {
     return new RequestException(
         ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED,
-        "resynchronization required: subscription %s %s and scan the facts"
-            .formatted(name, problem));
+        ("resynchronization required: the cluster was restored from a backup, so a copy of facts"
+                + " from subscription %s is void. Delete that subscription, even if it is new, then"
+                + " create it and scan the facts")
+            .formatted(name));
   }
 
   void acknowledge(ConsumerSession session, long version) {
@@ -198,9 +202,24 @@ final class NoticeDelivery {
   }
 
   /** Forgets a subscription at once, so that no cursor of it reaches one with the same name. */
-  void unsubscribe(String name) {
+  void unsubscribe(String name, long requestId) {
     feeds.remove(name);
-    leader.log.openEntry().unsubscribe(name);
+    leader.log.openEntry().unsubscribe(name, requestId);
+    leader.log.afterApplied(leader::onConsumersChange, () -> {});
+  }
+
+  /** Deletes the temporary subscriptions that are abandoned or stop repairs. */
+  private void expireSubscriptions(long now) {
+    for (String name : feeds.keySet().stream().filter(Outbox::isTemporary).toList()) {
+      Feed feed = Objects.requireNonNull(feeds.get(name));
+      if (feed.consumer != null) {
+        feed.consumedNanos = now;
+      }
+      if (now - feed.consumedNanos > TEMPORARY_TIMEOUT_NANOS
+          || name.equals(getBlockingSubscription())) {
+        unsubscribe(name, outbox.getChanges().getLastId(name));
+      }
+    }
   }
 
   void tick(long now) {
@@ -208,6 +227,7 @@ final class NoticeDelivery {
       return;
     }
     loggedNanos = now;
+    expireSubscriptions(now);
     feeds.forEach(
         (name, feed) -> {
           if (feed.acknowledgedVersion > feed.loggedVersion) {

@@ -2,11 +2,11 @@ package dev.factd.core.shard;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.Outbox;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
@@ -17,16 +17,17 @@ import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
-import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
+import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
-import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.WorkResponse;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,6 +44,8 @@ import java.util.function.Consumer;
 public final class ShardLeader {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  // Leaves room for the peer message around it.
+  private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
   private static final int MAX_STATUS_TASK_COUNT = 256;
 
@@ -75,6 +78,7 @@ public final class ShardLeader {
   private final FactInspector inspector;
   private final Sweeper sweeper;
   private final CallHistory calls;
+  private final SubscriptionRequests subscriptions;
   private long tickNanos;
   private boolean isStopped;
 
@@ -106,6 +110,7 @@ public final class ShardLeader {
     inspector = new FactInspector(this);
     sweeper = new Sweeper(this);
     calls = new CallHistory(this);
+    subscriptions = new SubscriptionRequests(this);
   }
 
   void start() {
@@ -113,6 +118,13 @@ public final class ShardLeader {
     onConsumersChange();
     finder.startScan();
     schedule(TICK_NANOS, this::tick);
+    awaitFirstBarrier();
+  }
+
+  private void awaitFirstBarrier() {
+    replica.runAsConfirmedLeader(
+        _ -> definitions.onBarrier(),
+        _ -> execute(() -> schedule(TICK_NANOS, this::awaitFirstBarrier)));
   }
 
   void stop() {
@@ -273,7 +285,8 @@ public final class ShardLeader {
 
   /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
   public void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
-    if (request.hasDefine() || request.hasSubscribe() || request.hasUnsubscribe()) {
+    definitions.onBarrier();
+    if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
     } else {
       serveRequest(request, replier);
@@ -285,60 +298,52 @@ public final class ShardLeader {
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
       case LOOKUP -> lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
-      case DEFINE -> {
-        if (log.isFull()) {
-          replier.accept(reply.setError(createError(ErrorCode.ERROR_CODE_OVERLOADED, "is busy")));
-        } else {
-          DefineResponse response = definitions.define(request.getDefine());
-          log.afterApplied(() -> replier.accept(reply.setDefine(response)), refuse);
-        }
-      }
+      case DEFINE -> serveDefine(request.getDefine(), replier);
+      case COLLISION_QUERY ->
+          replier.accept(reply.setDefine(definitions.findCollisions(request.getCollisionQuery())));
       case EXPLAIN ->
           inspector.explain(
               request.getExplain().getKey(),
-              response -> replier.accept(reply.setExplain(response)),
+              response -> replier.accept(createExplainReply(response)),
               refuse);
       case SCAN ->
           log.afterApplied(
               () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
-      case SUBSCRIBE -> {
-        SubscribeRequest subscribe = request.getSubscribe();
-        log.openEntry().subscribe(subscribe.getName(), subscribe.getPrefix());
-        log.afterApplied(() -> replier.accept(confirmSubscription(subscribe)), refuse);
-      }
-      case UNSUBSCRIBE -> {
-        delivery.unsubscribe(request.getUnsubscribe().getName());
-        log.afterApplied(
-            () -> {
-              onConsumersChange();
-              replier.accept(reply);
-            },
-            refuse);
-      }
+      case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
+      case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
       case REQUEST_NOT_SET -> refuse.run();
     }
   }
 
-  private ShardReply.Builder confirmSubscription(SubscribeRequest request) {
-    delivery.assignConsumers();
-    Outbox.Subscription stored = store.getOutbox().getSubscriptions().get(request.getName());
-    ShardReply.Builder reply = ShardReply.newBuilder();
-    if (store.getOutbox().getUnsynchronizedNames().contains(request.getName())) {
-      return reply.setError(delivery.createResynchronizationError(request.getName()).getDetail());
+  private void serveDefine(DefineRequest request, Consumer<ShardReply.Builder> replier) {
+    if (log.isFull()) {
+      replier.accept(
+          createErrorReply(ErrorCode.ERROR_CODE_OVERLOADED, "shard " + shard + " is busy"));
+      return;
     }
-    return stored == null || stored.prefix().equals(request.getPrefix())
-        ? reply
-        : reply.setError(
-            createError(
-                ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-                "has subscription " + stored.name() + " with prefix \"" + stored.prefix() + "\""));
+    try {
+      ShardReply.Builder reply = ShardReply.newBuilder().setDefine(definitions.define(request));
+      log.afterApplied(() -> replier.accept(reply), () -> refuseRequest(replier));
+    } catch (RequestException e) {
+      replier.accept(ShardReply.newBuilder().setError(e.getDetail()));
+    }
   }
 
-  private ErrorDetail createError(ErrorCode code, String predicate) {
-    return ErrorDetail.newBuilder()
-        .setCode(code)
-        .setMessage("shard " + shard + " " + predicate)
-        .build();
+  private static ShardReply.Builder createExplainReply(ExplainResponse response) {
+    return response.getSerializedSize() <= MAX_EXPLAIN_BYTES
+        ? ShardReply.newBuilder().setExplain(response)
+        : createErrorReply(
+            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+            "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs"
+                .formatted(
+                    response.getSerializedSize(),
+                    response.getTransitiveEvidenceCount(),
+                    MAX_EXPLAIN_BYTES));
+  }
+
+  static ShardReply.Builder createErrorReply(ErrorCode code, String message) {
+    return ShardReply.newBuilder()
+        .setError(ErrorDetail.newBuilder().setCode(code).setMessage(message));
   }
 
   /** The origin sends the request again, to the next leader. */

@@ -30,7 +30,10 @@ final class Sweeper {
 
   void tick(long now) {
     dropSegments();
-    if (isRunning || leader.finder.isScanning() || now - sweptNanos < intervalNanos) {
+    if (isRunning
+        || leader.finder.isScanning()
+        || !leader.definitions.hasAbsorbedAll()
+        || now - sweptNanos < intervalNanos) {
       return;
     }
     sweptNanos = now;

@@ -7,11 +7,16 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RootStateTest {
@@ -53,16 +58,87 @@ class RootStateTest {
     assertThat(applied.responses().getFirst().getIsOverwritten()).isTrue();
   }
 
+  @Test
+  void onlyTheVersionOfTheStoredWriteSatisfiesACondition() {
+    RootState state = new RootState(new EvidenceTable());
+    RootEntry entry = createEntry(createPut(1, 1, "rate"), createPut(2, 1, "rate"));
+    List<WriteResponse> responses = state.applyEntry(7, entry).responses();
+    assertThat(state.applyEntry(8, entry).responses()).isEqualTo(responses);
+
+    RootState.Applied applied =
+        state.applyEntry(
+            9,
+            createEntry(
+                createConditionalPut(3, responses.get(0).getVersion()),
+                createConditionalPut(4, responses.get(1).getVersion())));
+
+    assertThat(applied.responses())
+        .extracting(WriteResponse::getOutcome)
+        .containsExactly(
+            WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED, WriteOutcome.WRITE_OUTCOME_APPLIED);
+    assertThat(applied.responses().getFirst().getVersion()).isNotIn(0L, 9L);
+  }
+
+  @Test
+  void redefinitionAppliesAfterALaterInvalidationOfItsClient() {
+    RootState state = new RootState(new EvidenceTable());
+    Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
+
+    state.applyEntry(
+        7, createEntry(createWrite(1, 2, Change.newBuilder().setInvalidateFact("quote"))));
+    state.applyEntry(
+        8, createEntry(createWrite(1, 1, Change.newBuilder().setRedefineFact(definition))));
+
+    assertThat(state.table.getRecord(KeyHash.of(KeyHash.FACT, "quote")).value())
+        .isEqualTo(definition.toByteString());
+  }
+
+  @Test
+  void holdPoliciesAreLimitedAndCanStillBeChanged() {
+    RootState state = new RootState(new EvidenceTable());
+    for (int index = 0; index < Limits.MAX_HOLD_POLICY_COUNT; index++) {
+      state.applyEntry(7 + index, createEntry(createPolicy(1 + index, "prefix" + index)));
+    }
+
+    assertThat(
+            state
+                .applyEntry(
+                    5000, createEntry(createPolicy(5000, "other"), createPolicy(5001, "prefix0")))
+                .responses())
+        .extracting(WriteResponse::getOutcome)
+        .containsExactly(
+            WriteOutcome.WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES, WriteOutcome.WRITE_OUTCOME_APPLIED);
+    assertThat(state.holdPolicies).hasSize(Limits.MAX_HOLD_POLICY_COUNT);
+  }
+
+  private static WriteRequest createPolicy(long clientId, String prefix) {
+    return createWrite(
+        clientId,
+        1,
+        Change.newBuilder()
+            .setSetHoldPolicy(HoldPolicy.newBuilder().setPrefix(prefix).setMaxHoldMs(0)));
+  }
+
+  private static WriteRequest createConditionalPut(long clientId, long version) {
+    return createPut(clientId, 1, "rate").toBuilder()
+        .addConditions(Condition.newBuilder().setKey("rate").setVersion(version))
+        .build();
+  }
+
   private static WriteRequest createPut(long clientId, long sequence, String key) {
     Put.Builder put =
         Put.newBuilder().setKey(key).setValue(ByteString.copyFromUtf8("v" + sequence));
+    return createWrite(clientId, sequence, Change.newBuilder().setPut(put));
+  }
+
+  private static WriteRequest createWrite(long clientId, long sequence, Change.Builder change) {
     return WriteRequest.newBuilder()
         .setId(
             WriteId.newBuilder()
                 .setClientId(clientId)
                 .setSequence(sequence)
                 .setOverlapsEarlierWrite(sequence > 1))
-        .addChanges(Change.newBuilder().setPut(put))
+        .addChanges(change)
         .build();
   }
 

@@ -2,7 +2,6 @@ package dev.factd.server.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Sets;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.LogPosition;
@@ -58,11 +57,9 @@ public final class Restorer {
   /**
    * Verifies {@code backup}, then writes every node's directory.
    *
-   * @param laterSubscriptions names that must resynchronize, besides those in the backup
    * @param now determines the base version
    */
-  public Result restoreBackup(BackupDirectory backup, Set<String> laterSubscriptions, Instant now)
-      throws IOException {
+  public Result restoreBackup(BackupDirectory backup, Instant now) throws IOException {
     for (NodeInfo node : nodes) {
       DataDirectory.checkIsEmpty(resolveDataDirectory(node.getId()));
     }
@@ -78,7 +75,7 @@ public final class Restorer {
         Layouts.getRootMembers(layout),
         base,
         () -> contents.root().captureRestoredState(base, layout));
-    Set<String> names = Sets.union(contents.summary().subscriptionNames(), laterSubscriptions);
+    Set<String> names = contents.summary().subscriptionNames();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardBackup state = backup.readShard(contents.manifest(), shard);
       state.prepareRestore(base, contents.danglingHashes(), names);

@@ -26,6 +26,7 @@ public final class ServerOptions {
   private static final int DEFAULT_SHARDS_PER_NODE = 2;
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
+  private static final int MIN_SNAPSHOT_BYTES = 1024;
   private static final int MAX_SHARD_COUNT = 1024;
   private static final int MIN_DEAD_NODE_TIMEOUT_MILLIS = 1000;
 
@@ -272,11 +273,22 @@ public final class ServerOptions {
   }
 
   public RaftSettings createRaftSettings() {
+    checkSnapshotBytes("--snapshot-log-bytes", snapshotLogBytes);
+    checkSnapshotBytes("--snapshot-bytes-per-second", snapshotBytesPerSecond);
     return RaftSettings.createDefault()
         .withMinimumSnapshotLogBytes(snapshotLogBytes)
         .withSnapshotBytesPerSecond(snapshotBytesPerSecond)
         .withTrustedDisk(isDiskTrusted)
         .withSurvivors(survivorIds);
+  }
+
+  private static void checkSnapshotBytes(String optionName, long byteCount) {
+    checkArgument(
+        byteCount >= MIN_SNAPSHOT_BYTES,
+        "%s must be at least %s, but is %s",
+        optionName,
+        MIN_SNAPSHOT_BYTES,
+        byteCount);
   }
 
   /** Returns the address of all listening sockets. */

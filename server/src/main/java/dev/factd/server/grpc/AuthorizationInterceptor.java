@@ -42,6 +42,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           mapMethod(FactdGrpc.getWorkMethod(), Role.WORKER),
           mapMethod(FactdGrpc.getSubscribeMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getUnsubscribeMethod(), Role.SUBSCRIBER),
+          mapMethod(FactdGrpc.getCreateRequestIdMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getConsumeMethod(), Role.SUBSCRIBER),
           entry("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Role.READER));
 

@@ -5,6 +5,8 @@ import dev.factd.core.api.Session;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.CreateRequestIdRequest;
+import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.ErrorCode;
@@ -100,6 +102,12 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public void unsubscribe(
       UnsubscribeRequest request, StreamObserver<UnsubscribeResponse> observer) {
     sendResult(node.unsubscribe(request), observer);
+  }
+
+  @Override
+  public void createRequestId(
+      CreateRequestIdRequest request, StreamObserver<CreateRequestIdResponse> observer) {
+    sendResult(node.createRequestId(), observer);
   }
 
   @Override

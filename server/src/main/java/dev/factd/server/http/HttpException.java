@@ -62,8 +62,9 @@ final class HttpException extends RuntimeException {
   private static int toStatusCode(ErrorCode code) {
     return switch (code) {
       case ERROR_CODE_INVALID_ARGUMENT -> 400;
+      case ERROR_CODE_ACCESS_DENIED -> 403;
       case ERROR_CODE_NOT_FOUND -> 404;
-      case ERROR_CODE_FAILED_PRECONDITION -> 409;
+      case ERROR_CODE_FAILED_PRECONDITION, ERROR_CODE_REQUEST_EXPIRED -> 409;
       case ERROR_CODE_RESYNCHRONIZATION_REQUIRED -> 410;
       case ERROR_CODE_OVERLOADED -> 429;
       case ERROR_CODE_UNAVAILABLE -> 503;

@@ -37,6 +37,8 @@ final class EvidenceLog {
     final List<Write> writes = new ArrayList<>();
     final Set<Long> candidateValues = new LinkedHashSet<>();
     Change change = Change.getDefaultInstance();
+    // A put that was not reported as overwritten is the only candidate.
+    boolean isDecided;
   }
 
   private final History history;
@@ -72,8 +74,17 @@ final class EvidenceLog {
       Entry entry = getEntries(key).computeIfAbsent(response.getRevision(), _ -> new Entry());
       entry.writes.add(write);
       entry.change = change;
-      entry.candidateValues.add(
-          change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT);
+      long value = change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT;
+      if (change.hasPut() && response.getVersion() == response.getRevision()) {
+        CONDITION_IS_EVALUATED.check(
+            !entry.isDecided,
+            () -> "two writes own version " + response.getVersion() + " of " + key);
+        entry.isDecided = true;
+        entry.candidateValues.clear();
+        entry.candidateValues.add(value);
+      } else if (!entry.isDecided) {
+        entry.candidateValues.add(value);
+      }
     }
   }
 

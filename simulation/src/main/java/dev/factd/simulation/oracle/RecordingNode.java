@@ -14,6 +14,7 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
@@ -279,6 +280,11 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request) {
     return observeCall(request, node.unsubscribe(request), response -> {});
+  }
+
+  @Override
+  public CompletableFuture<CreateRequestIdResponse> createRequestId() {
+    return observeCall("createRequestId", node.createRequestId(), _ -> {});
   }
 
   @Override

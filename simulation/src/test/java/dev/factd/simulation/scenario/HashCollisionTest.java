@@ -6,6 +6,7 @@ import static dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED;
 import static dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_HASH_COLLISION;
 import static dev.factd.simulation.client.Writer.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.api.NodeApi;
@@ -21,6 +22,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Values;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two keys with one hash are never confused. The oracle has no model of collisions. */
@@ -112,6 +114,38 @@ class HashCollisionTest {
       assertThat(context.waitUntilValid(FIRST_KEY).getValue()).isEqualTo(expectedValue);
       assertThat(context.lookupFact(0, SECOND_KEY).getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
     }
+  }
+
+  @Test
+  void redefinitionOfSecondFactKeyIsRefusedAndChangesNothing() {
+    context.defineFact(FIRST_KEY);
+
+    WriteResponse response = sendWrite(createRedefinition());
+
+    assertThat(response.getOutcome()).isEqualTo(WRITE_OUTCOME_HASH_COLLISION);
+    assertThat(response.getFailedIndex()).isEqualTo(1);
+    assertThat(getEvidence("rate").getVersion()).isZero();
+  }
+
+  @Test
+  void redefinitionThatADefineOfTheFirstKeyOvertakesIsNotAcknowledged() {
+    // The write passes its check, and then waits for the root log.
+    context.network.holdMessages((_, _, channel) -> channel == TestCluster.ROOT_GROUP);
+    CompletableFuture<WriteResponse> response =
+        api.write(context.writer.assignWriteId(createRedefinition()));
+    context.runFor(100);
+    context.defineFact(FIRST_KEY);
+    context.healNetwork();
+
+    assertThatThrownBy(() -> context.waitFor(response)).hasMessageContaining("same 64-bit hash");
+  }
+
+  private static WriteRequest.Builder createRedefinition() {
+    return WriteRequest.newBuilder()
+        .addChanges(createPut("rate", 1))
+        .addChanges(
+            Change.newBuilder()
+                .setRedefineFact(Definition.newBuilder().setKey(SECOND_KEY).setFunction("other")));
   }
 
   private static WriteRequest.Builder createConditionalWrite(long secondKeyVersion) {

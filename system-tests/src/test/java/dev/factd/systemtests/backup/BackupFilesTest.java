@@ -151,7 +151,7 @@ class BackupFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--subscription=", "--replicas=3"})
+  @ValueSource(strings = {"--replicas=2", "--replicas=3"})
   void restoreWithAnInvalidOptionWritesNothing(String option) {
     assertThat(runRestore(backup, directory.resolve("data"), NODES, option).assertStatus(2).error())
         .contains(option.substring(0, option.indexOf('=')));

@@ -82,7 +82,7 @@ class RestoreTest {
       createBackup(original, backup);
 
       client.subscribe("later", "");
-      client.subscribe("later-declared", "");
+      client.subscribe("later-offline", "");
       NoticeConsumer later = startConsumer(client, "later");
       changeRate(client, "lost");
       WriteRequest lostWrite = createWrite(highestRevision);
@@ -96,8 +96,7 @@ class RestoreTest {
       long lastOldVersion = highestVersion;
 
       try (LocalCluster restored =
-          restoreCluster(
-              backup, directory.resolve("first"), basePort, 3, "--subscription=later-declared")) {
+          restoreCluster(backup, directory.resolve("first"), basePort, 3)) {
         assertThat(client.get("rate").getValue()).isEqualTo(toBytes("saved"));
         assertSameResults(client.lookupAll(KEYS), savedResults);
         changeRate(client, "first");
@@ -108,7 +107,8 @@ class RestoreTest {
         assertMustResynchronize(later);
         assertMustResynchronize(startConsumer(client, "offline"));
         assertSubscribeIsRefused(client, "offline");
-        assertSubscribeIsRefused(client, "later-declared");
+        assertSubscribeIsRefused(client, "later-offline");
+        client.subscribe("temporary/new", "");
         assertThat(notices).isNotEmpty().allMatch(notice -> notice.getVersion() <= lastOldVersion);
         checkResynchronization(client);
 

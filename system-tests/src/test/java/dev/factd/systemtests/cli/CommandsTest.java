@@ -61,7 +61,7 @@ class CommandsTest {
   @Test
   void writesEvidenceAtomicallyAndConditionally() throws IOException {
     long revision =
-        runOk("put e/a -1.5 e/b @two --if e/a=0 --json").parseJson().get("revision").asLong();
+        runOk("put e/a -1.5 e/b @two --if e/a=0 --json").parseJson().get("version").asLong();
     assertThat(run("put e/a 3 e/c 4 --if e/a=0").assertStatus(ExitStatus.CONFLICT).error())
         .contains("e/a did not have version 0");
     assertThat(run("get e/a e/b e/c").assertStatus(ExitStatus.NOT_FOUND).output().lines())
@@ -159,7 +159,7 @@ class CommandsTest {
               return watch.isDone();
             });
     assertThat(watch.join().output()).containsPattern("^t/a  (VALID|STALE).*\nt/a  (un)?changed");
-    assertThat(runOk("subscription list").output()).doesNotContain("watch-");
+    assertThat(runOk("subscription list").output()).doesNotContain("temporary/");
   }
 
   @Test

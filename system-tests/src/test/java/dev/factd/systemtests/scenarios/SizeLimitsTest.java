@@ -16,6 +16,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.factd.client.PermanentException;
@@ -153,6 +154,35 @@ class SizeLimitsTest extends SharedClusterTestBase {
           .filteredOn(input -> input.getKind() == KEY_KIND_EVIDENCE)
           .hasSize(INPUT_COUNT);
     }
+  }
+
+  @Test
+  void refusesExplanationThatExceedsOneMessage() {
+    // Five facts read 15,000 records each, whose keys have about 1,000 bytes.
+    List<String> partKeys = createKeys("long/part/", 5);
+    FactFunction readPart =
+        context -> encodeNumber(context.readEvidence(createLongKeys(context.getKey())).size());
+    partKeys.forEach(
+        key -> Lists.partition(createLongKeys(key), 5000).forEach(keys -> putAll(keys, 1)));
+    client.defineAll(createDefinitions(partKeys, "longPart"));
+    client.define(createDefinition("long/total", "longTotal"));
+
+    try (Worker _ =
+        cluster
+            .buildWorker()
+            .register("longPart", readPart)
+            .register("longTotal", sumInputs(createInputKeys(KEY_KIND_FACT, partKeys)))
+            .start()) {
+      cluster.waitForValue("long/total", 75_000);
+    }
+
+    assertThatThrownBy(() -> client.explain("long/total"))
+        .isInstanceOf(PermanentException.class)
+        .hasMessageContaining("75000 evidence records");
+  }
+
+  private static List<String> createLongKeys(String prefix) {
+    return createKeys(prefix + "/" + "k".repeat(980), 15_000);
   }
 
   /** Writes {@link #INPUT_COUNT} evidence records with the value 1, and returns their keys. */

@@ -1,0 +1,129 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.wire.CollisionQuery;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Appends validated client requests to the root log. Thread-safe. */
+final class ClientWrites {
+  private final Member member;
+  private final ClusterCalls calls;
+  // Identify the writes that come without an id, which this node may have to send again.
+  private final long clientId;
+  private final AtomicLong lastSequence = new AtomicLong();
+
+  ClientWrites(Member member, ClusterCalls calls, long clientId) {
+    this.member = member;
+    this.calls = calls;
+    this.clientId = clientId;
+  }
+
+  /**
+   * The root group does not know first definitions, so the shards check the hashes of redefined
+   * keys: before the write, to refuse it, and after it, to detect a concurrent define.
+   */
+  CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
+    List<String> redefinedKeys =
+        request.getChangesList().stream()
+            .filter(Change::hasRedefineFact)
+            .map(ChangeKeys::getKey)
+            .toList();
+    if (redefinedKeys.isEmpty()) {
+      return appendWrite(request);
+    }
+    return findCollisions(redefinedKeys)
+        .thenCompose(
+            collisions ->
+                collisions.isEmpty()
+                    ? appendWrite(request)
+                        .thenCompose(response -> confirmRedefinitions(redefinedKeys, response))
+                    : CompletableFuture.completedFuture(
+                        createRefusal(request, collisions.getFirst())));
+  }
+
+  private CompletableFuture<List<String>> findCollisions(List<String> factKeys) {
+    return calls
+        .callOwners(
+            factKeys,
+            key -> key,
+            keys ->
+                ShardRequest.newBuilder()
+                    .setCollisionQuery(CollisionQuery.newBuilder().addAllKeys(keys)))
+        .thenApply(DefineResponse::getConflictingKeysList);
+  }
+
+  private static WriteResponse createRefusal(WriteRequest request, String collidingKey) {
+    return WriteResponse.newBuilder()
+        .setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION)
+        .setFailedIndex(
+            request.getChangesList().stream()
+                .map(ChangeKeys::getKey)
+                .toList()
+                .indexOf(collidingKey))
+        .build();
+  }
+
+  private CompletableFuture<WriteResponse> confirmRedefinitions(
+      List<String> keys, WriteResponse response) {
+    if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return findCollisions(keys)
+        .handle(
+            (collisions, error) -> {
+              if (error == null && collisions.isEmpty()) {
+                return response;
+              }
+              throw new RequestException(
+                  ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN,
+                  error != null
+                      ? "no shard leader confirmed the redefinition in time"
+                      : "key '%s' has the same 64-bit hash as a fact that was defined during the write"
+                          .formatted(collisions.getFirst()));
+            });
+  }
+
+  /** Returns the revision of an empty write, which exceeds that of every acknowledged one. */
+  CompletableFuture<Long> createRequestId() {
+    return appendWrite(WriteRequest.newBuilder().setMaxHoldMs(0).build())
+        .thenApply(WriteResponse::getRevision);
+  }
+
+  /** Returns {@code requestId}, or a new id if it is 0. Completes after a barrier. */
+  CompletableFuture<Long> resolveRequestId(long requestId) {
+    return calls.callAfterBarrier(
+        () -> {
+          Requests.checkLimit("request_id", requestId, member.getEvidence().getRevision());
+          return requestId == 0 ? createRequestId() : CompletableFuture.completedFuture(requestId);
+        });
+  }
+
+  private CompletableFuture<WriteResponse> appendWrite(WriteRequest request) {
+    CompletableFuture<WriteResponse> future = new CompletableFuture<>();
+    member.loop.execute(() -> member.root.submitWrite(withId(request), future));
+    return future;
+  }
+
+  private WriteRequest withId(WriteRequest request) {
+    if (request.hasId()) {
+      return request;
+    }
+    WriteId.Builder id =
+        WriteId.newBuilder()
+            .setClientId(clientId)
+            .setSequence(lastSequence.incrementAndGet())
+            .setBaseRevision(member.getEvidence().getRevision());
+    return request.toBuilder().setId(id).build();
+  }
+}

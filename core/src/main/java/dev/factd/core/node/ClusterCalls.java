@@ -1,0 +1,90 @@
+package dev.factd.core.node;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Slots;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs the steps of client requests that need a barrier. Thread-safe. */
+final class ClusterCalls {
+  private final Member member;
+
+  ClusterCalls(Member member) {
+    this.member = member;
+  }
+
+  /** Runs {@code reader} on the node loop after a barrier. */
+  <T> CompletableFuture<T> readAfterBarrier(Supplier<T> reader) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    member
+        .getBarrier()
+        .await(
+            () -> {
+              try {
+                future.complete(reader.get());
+              } catch (RequestException e) {
+                future.completeExceptionally(e);
+              }
+            },
+            future::completeExceptionally);
+    return future;
+  }
+
+  /** Calls shard leaders after a barrier, so the layout is current and a minority refuses. */
+  <T> CompletableFuture<T> callAfterBarrier(Supplier<CompletableFuture<T>> caller) {
+    return readAfterBarrier(() -> caller).thenCompose(Supplier::get);
+  }
+
+  static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  int getShard(String key) {
+    return Slots.getShard(key.getBytes(StandardCharsets.UTF_8), member.getShardCount());
+  }
+
+  /** Sends each shard's leader the items whose fact keys it owns, and merges the replies. */
+  <T> CompletableFuture<DefineResponse> callOwners(
+      List<T> items,
+      Function<T, String> keyGetter,
+      Function<List<T>, ShardRequest.Builder> requestFactory) {
+    return callAfterBarrier(
+            () -> {
+              Map<Integer, List<T>> parts =
+                  items.stream()
+                      .collect(
+                          groupingBy(
+                              item -> getShard(keyGetter.apply(item)), TreeMap::new, toList()));
+              return awaitAll(
+                  parts.entrySet().stream()
+                      .map(
+                          part ->
+                              member.calls.call(
+                                  part.getKey(), requestFactory.apply(part.getValue())))
+                      .toList());
+            })
+        .thenApply(ClusterCalls::mergeReplies);
+  }
+
+  private static DefineResponse mergeReplies(List<ShardReply> replies) {
+    DefineResponse.Builder response = DefineResponse.newBuilder();
+    for (ShardReply reply : replies) {
+      response
+          .setCreatedCount(response.getCreatedCount() + reply.getDefine().getCreatedCount())
+          .addAllConflictingKeys(reply.getDefine().getConflictingKeysList());
+    }
+    return response.build();
+  }
+}
