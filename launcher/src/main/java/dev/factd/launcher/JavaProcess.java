@@ -33,6 +33,7 @@ public final class JavaProcess implements AutoCloseable {
   private final Path logFile;
   private volatile boolean isPaused;
   private double cpuSeconds;
+  private long rssBytes;
   private long peakRssBytes;
 
   private JavaProcess(Process process, Path logFile) {
@@ -187,6 +188,12 @@ public final class JavaProcess implements AutoCloseable {
     return peakRssBytes;
   }
 
+  /** 0 after the exit, and on a system without /proc. */
+  public synchronized long getRssBytes() {
+    sampleUsage();
+    return process.isAlive() ? rssBytes : 0;
+  }
+
   /** Returns the end of the log, for error messages. */
   public String readLogTail() {
     try (RandomAccessFile file = new RandomAccessFile(logFile.toFile(), "r")) {
@@ -215,6 +222,10 @@ public final class JavaProcess implements AutoCloseable {
     }
   }
 
+  private static long parseBytes(String statusLine) {
+    return Long.parseLong(statusLine.replaceAll("\\D", "")) * 1024;
+  }
+
   private synchronized void sampleUsage() {
     if (!process.isAlive()) {
       return;
@@ -223,7 +234,9 @@ public final class JavaProcess implements AutoCloseable {
     try {
       for (String line : Files.readAllLines(Path.of("/proc/" + getPid() + "/status"))) {
         if (line.startsWith("VmHWM:")) {
-          peakRssBytes = Long.parseLong(line.replaceAll("\\D", "")) * 1024;
+          peakRssBytes = parseBytes(line);
+        } else if (line.startsWith("VmRSS:")) {
+          rssBytes = parseBytes(line);
         }
       }
     } catch (IOException _) {

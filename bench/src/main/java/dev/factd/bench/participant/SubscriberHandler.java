@@ -1,5 +1,6 @@
 package dev.factd.bench.participant;
 
+import dev.factd.bench.workload.Workload;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.bench.Clients;
 import dev.factd.bench.control.Message;
@@ -67,6 +68,10 @@ final class SubscriberHandler implements RoleHandler {
     long[] versions = new long[facts.length];
     for (int index = 0; index < facts.length; index++) {
       Notice notice = batch.getNotices(index);
+      if (notice.getKey().startsWith(Workload.TRANSIENT_KEY_PREFIX)) {
+        // Version 0 in KnownNotices has no effect.
+        continue;
+      }
       int fact = context.graph().parseId(notice.getKey());
       long version = notice.getVersion();
       facts[index] = fact;

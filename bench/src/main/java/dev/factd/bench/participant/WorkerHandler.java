@@ -113,9 +113,15 @@ final class WorkerHandler implements RoleHandler {
       builder.register(
           name, functionVersions.getOrDefault(name, 1), fact -> computeValue(function, fact));
     }
+    builder.register(Workload.TRANSIENT_FUNCTION, 1, WorkerHandler::computeTransientValue);
     Worker started = builder.start();
     RoleContext.exitOnFailure(started.getTermination());
     return started;
+  }
+
+  private static ByteString computeTransientValue(FactContext factContext) {
+    factContext.readFact(factContext.getParameters().toStringUtf8());
+    return factContext.readEvidence(factContext.getKey()).orElse(ByteString.EMPTY);
   }
 
   private ByteString computeValue(FactFunctionModel function, FactContext factContext)

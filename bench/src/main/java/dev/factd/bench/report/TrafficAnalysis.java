@@ -41,6 +41,7 @@ public final class TrafficAnalysis {
         .sorted(Comparator.comparingLong(fault -> fault.interval().startNanos()))
         .forEach(fault -> new FaultAnalysis(recording, fault).putFigures(faults.addObject()));
     report.put("skipped_event_count", measurements.skippedEvents.size());
+    report.put("transient_fact_count", measurements.transientFactCount.sum());
     putCommits(report.putObject("commits"));
     report.putObject("notices").put("lag_p99_ms", collectNoticeLags().getPercentileMillis(99));
     putTimeline(report.putArray("timeline"));
@@ -124,6 +125,12 @@ public final class TrafficAnalysis {
     Map<Long, Long> staleCounts = new HashMap<>();
     measurements.staleCounts.forEach(
         stale -> staleCounts.merge(getSecond(stale.nanos()), stale.count(), Math::max));
+    Map<Long, Long> rssBytes = new HashMap<>();
+    Map<Long, Long> diskBytes = new HashMap<>();
+    for (Measurements.ResourceUsage usage : measurements.resourceUsages) {
+      rssBytes.merge(getSecond(usage.nanos()), usage.rssBytes(), Math::max);
+      diskBytes.merge(getSecond(usage.nanos()), usage.diskBytes(), Math::max);
+    }
     for (long second = 0; second < Math.ceilDiv(window.getNanos(), 1_000_000_000); second++) {
       Latencies latencies = lookups.getOrDefault(second, new Latencies());
       timeline
@@ -132,7 +139,9 @@ public final class TrafficAnalysis {
           .put("lookups_per_s", latencies.getAnsweredCount())
           .put("lookup_p99_ms", latencies.getPercentileMillis(99))
           .put("stale_count", staleCounts.get(second))
-          .put("commit_count", commitCounts.getOrDefault(second, 0L));
+          .put("commit_count", commitCounts.getOrDefault(second, 0L))
+.put("rss_bytes", rssBytes.get(second))
+.put("disk_bytes", diskBytes.get(second));
     }
   }
 

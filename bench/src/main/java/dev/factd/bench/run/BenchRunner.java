@@ -150,12 +150,11 @@ public final class BenchRunner {
 
   private void putResourceUsage() {
     if (run.hasLocalCluster()) {
-      List<LocalNode> nodes = run.getCluster().getNodes();
       figures
           .withObjectProperty("servers")
           .put("cpu_s", Figures.round(run.sumServerCpuSeconds()))
-          .put("peak_rss_bytes", nodes.stream().mapToLong(LocalNode::getPeakRssBytes).sum())
-          .put("disk_bytes", nodes.stream().mapToLong(LocalNode::getDiskBytes).sum());
+          .put("peak_rss_bytes", run.sumOverNodes(LocalNode::getPeakRssBytes))
+          .put("disk_bytes", run.sumOverNodes(LocalNode::getDiskBytes));
     } else {
       figures.putNull("servers");
     }

@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import dev.factd.launcher.LocalNode;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import java.time.Duration;
@@ -77,13 +78,22 @@ final class ClusterMonitor implements AutoCloseable {
         .orElseThrow();
   }
 
-  /** Records stale counts for the timeline, until the thread is interrupted. */
+  /** Records stale counts and resource usage for the timeline, until the thread is interrupted. */
   void recordTimeline() throws InterruptedException {
     while (true) {
       ClusterProgress progress = fetchProgress();
       run.getMeasurements()
           .staleCounts
           .add(new Measurements.StaleCount(System.nanoTime(), progress.sumStaleFacts()));
+      if (run.hasLocalCluster()) {
+        run.getMeasurements()
+            .resourceUsages
+            .add(
+                new Measurements.ResourceUsage(
+                    System.nanoTime(),
+                    run.sumOverNodes(node -> node.getProcess().getRssBytes()),
+                    run.sumOverNodes(LocalNode::getDiskBytes)));
+      }
       printPeriodically("measurement", progress);
       Thread.sleep(TIMELINE_POLL_INTERVAL);
     }

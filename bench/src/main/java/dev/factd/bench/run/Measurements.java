@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Measurements {
   /** The number of facts that were not VALID, summed over the shards that answered. */
   public record StaleCount(long nanos, long count) {}
 
+  /** The memory and the disk space that the local nodes used, summed. */
+  public record ResourceUsage(long nanos, long rssBytes, long diskBytes) {}
+
   /** Every write, including those of storms and churns. */
   public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
 
@@ -47,6 +51,10 @@ public final class Measurements {
   public final Queue<Outage> workerPauses = new ConcurrentLinkedQueue<>();
   public final Queue<Outage> subscriberOutages = new ConcurrentLinkedQueue<>();
   public final Queue<StaleCount> staleCounts = new ConcurrentLinkedQueue<>();
+  public final Queue<ResourceUsage> resourceUsages = new ConcurrentLinkedQueue<>();
+
+  /** The facts that create_and_delete events have created and deleted. */
+  public final LongAdder transientFactCount = new LongAdder();
 
   /** Faults on processes that this run does not control. */
   public final Queue<Event> skippedEvents = new ConcurrentLinkedQueue<>();

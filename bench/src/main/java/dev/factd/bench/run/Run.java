@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import java.util.function.ToLongFunction;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.factd.bench.graph.Graph;
@@ -159,6 +160,13 @@ public final class Run implements AutoCloseable {
 
   /** Runs {@code action} on a new thread. If it throws without being cancelled, the run fails. */
   public Future<?> startThread(String name, RunAction action) {
+    FutureTask<?> task = createTask(action);
+    Thread.ofPlatform().daemon().name(name).start(task);
+    return task;
+  }
+
+  /** Like {@link #startThread}, but the caller must run the task. */
+  FutureTask<?> createTask(RunAction action) {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
@@ -174,7 +182,6 @@ public final class Run implements AutoCloseable {
           }
         };
     threads.add(task);
-    Thread.ofPlatform().daemon().name(name).start(task);
     return task;
   }
 
@@ -215,6 +222,11 @@ public final class Run implements AutoCloseable {
     return cluster == null
         ? 0
         : cluster.getNodes().stream().mapToDouble(LocalNode::getCpuSeconds).sum();
+  }
+
+  /** Returns 0 without a local cluster. */
+  long sumOverNodes(ToLongFunction<LocalNode> getValue) {
+    return cluster == null ? 0 : cluster.getNodes().stream().mapToLong(getValue).sum();
   }
 
   private synchronized void reportFailure(Throwable cause) {

@@ -134,6 +134,12 @@ final class Scenario {
     return run.getWindow().startNanos() + Sleeps.toNanos(atSeconds);
   }
 
+  /** The window ends with the measurement at the latest. */
+  private Interval getEventWindow(double atSeconds, double durationSeconds) {
+    double endSeconds = Math.min(workload.durationSeconds(), atSeconds + durationSeconds);
+    return new Interval(getEventNanos(atSeconds), getEventNanos(endSeconds));
+  }
+
   private Future<?> startAt(double atSeconds, RunAction action) {
     return run.startThread(
         "bench-event",
@@ -179,6 +185,9 @@ final class Scenario {
       case Event.Storm storm -> runStorm(eventIndex, storm);
       case Event.Churn churn -> runChurn(eventIndex, churn);
       case Event.LookupBurst _ -> {} // The load generators have it in their schedule.
+      case Event.CreateAndDelete creation ->
+          new TransientFacts(run, eventIndex, creation)
+              .runEvent(getEventWindow(creation.atSeconds(), creation.durationSeconds()));
       case Event.WorkerFault fault -> injectWorkerFault(fault, random);
       case Event.NodeFault fault ->
           faults.injectNodeFault(
@@ -232,12 +241,11 @@ final class Scenario {
     List<Integer> records = listRecords(churn.evidence(), churn.indexes());
     List<CompletableFuture<Measurements.Write>> writes = new ArrayList<>();
     run.printProgress("churn on %s %s", churn.evidence(), churn.indexes());
-    double endSeconds =
-        Math.min(workload.durationSeconds(), churn.atSeconds() + churn.durationSeconds());
+    Interval window = getEventWindow(churn.atSeconds(), churn.durationSeconds());
     var schedule =
         new OpenLoop.Schedule(
-            getEventNanos(churn.atSeconds()),
-            getEventNanos(endSeconds),
+            window.startNanos(),
+            window.endNanos(),
             churn.ratePerSecond(),
             (_, scheduledNanos) -> {
               for (int evidence : records) {

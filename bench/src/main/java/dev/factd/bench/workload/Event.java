@@ -23,6 +23,15 @@ public sealed interface Event {
   record LookupBurst(double atSeconds, Workload.Lookups lookups, double durationSeconds)
       implements Event {}
 
+  /** Creates facts that read the family {@code from}, and deletes each after its lifetime. */
+  record CreateAndDelete(
+      double atSeconds,
+      String from,
+      double ratePerSecond,
+      double lifetimeSeconds,
+      double durationSeconds)
+      implements Event {}
+
   /** Pauses or kills a fraction of the worker processes. */
   record WorkerFault(double atSeconds, boolean isKill, double fraction, double durationSeconds)
       implements Event {}

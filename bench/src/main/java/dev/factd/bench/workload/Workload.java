@@ -17,6 +17,12 @@ public record Workload(
     int subscriberCount,
     List<Event> events) {
 
+  /** The function of the facts of {@link Event.CreateAndDelete}, which are in no family. */
+  public static final String TRANSIENT_FUNCTION = "bench.transient";
+
+  /** Starts the keys of those facts and of their evidence records. */
+  public static final String TRANSIENT_KEY_PREFIX = TRANSIENT_FUNCTION + "/";
+
   /** The size of the local cluster. */
   public record Cluster(int nodeCount, int replicaCount) {}
 

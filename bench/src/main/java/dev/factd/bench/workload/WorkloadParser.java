@@ -1,5 +1,6 @@
 package dev.factd.bench.workload;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -27,6 +28,7 @@ import java.util.Set;
 public final class WorkloadParser {
   private static final int MAX_KEY_COUNT = 2_000_000_000;
   private static final int MAX_PROCESS_COUNT = 1000;
+  private static final int MAX_OCCURRENCE_COUNT = 1000;
   private static final String[] LOOKUP_FIELDS = {
     "from", "rate_per_s", "select", "theta", "wait_ms", "batch_size"
   };
@@ -94,7 +96,11 @@ public final class WorkloadParser {
         root.get("lookups").readList(field -> parseLookups(field.requireFields(LOOKUP_FIELDS))),
         root.get("writes").readList(this::parseWrites),
         subscriberCount,
-        root.get("events").readList(field -> parseEvent(field, durationSeconds, subscriberCount)));
+        root.get("events")
+            .readList(field -> parseOccurrences(field, durationSeconds, subscriberCount))
+            .stream()
+            .flatMap(List::stream)
+            .toList());
   }
 
   private static Workload.Cluster parseCluster(JsonField field) {
@@ -150,6 +156,9 @@ public final class WorkloadParser {
     JsonField field = family.get("name");
     String name = field.readString();
     field.require(!getFamilyNames().contains(name), "a name that no other family has");
+    field.require(
+        !(name + "/").startsWith(Workload.TRANSIENT_KEY_PREFIX),
+        "a name whose keys do not start with " + Workload.TRANSIENT_KEY_PREFIX);
     return name;
   }
 
@@ -228,10 +237,21 @@ public final class WorkloadParser {
         parseSelector(field, "uniform", "zipf"));
   }
 
-  private Event parseEvent(JsonField field, double runSeconds, int subscriberCount) {
+  /** Returns the event, followed by its repetitions that start before {@code runSeconds}. */
+  private List<Event> parseOccurrences(JsonField field, double runSeconds, int subscriberCount) {
+    double firstAt = field.get("at_s").readAtLeast(0);
+    field.get("at_s").require(firstAt <= runSeconds, "at most duration_s (" + runSeconds + ")");
+    JsonField every = field.get("every_s");
+    double interval = every.isPresent() ? every.readPositive() : Double.MAX_VALUE;
+    double count = Math.max(1, Math.ceil((runSeconds - firstAt) / interval));
+    every.require(count <= MAX_OCCURRENCE_COUNT, "at most " + MAX_OCCURRENCE_COUNT + " occurrences");
+    return IntStream.range(0, (int) count)
+        .mapToObj(index -> parseEvent(field, firstAt + index * interval, subscriberCount))
+        .toList();
+  }
+
+  private Event parseEvent(JsonField field, double at, int subscriberCount) {
     String type = field.get("type").readString();
-    double at = field.get("at_s").readAtLeast(0);
-    field.get("at_s").require(at <= runSeconds, "at most duration_s (" + runSeconds + ")");
     JsonField duration = field.get("duration_s");
     return switch (type) {
       case "storm" -> {
@@ -252,6 +272,15 @@ public final class WorkloadParser {
             ObjectArrays.concat(
                 LOOKUP_FIELDS, new String[] {"duration_s", "dependents_of"}, String.class));
         yield new Event.LookupBurst(at, parseLookups(field), duration.readPositive());
+      }
+      case "create_and_delete" -> {
+        requireEventFields(field, "from", "rate_per_s", "lifetime_s", "duration_s");
+        yield new Event.CreateAndDelete(
+            at,
+            field.get("from").readChoice(factCounts.keySet()),
+            field.get("rate_per_s").readPositive(),
+            field.get("lifetime_s").readAtLeast(0),
+            duration.readPositive());
       }
       case "pause_workers", "kill_workers" -> {
         requireEventFields(field, "fraction", "duration_s");
@@ -299,7 +328,7 @@ public final class WorkloadParser {
   }
 
   private static void requireEventFields(JsonField event, String... names) {
-    event.requireFields(ObjectArrays.concat(new String[] {"at_s", "type"}, names, String.class));
+    event.requireFields(ObjectArrays.concat(new String[] {"at_s", "every_s", "type"}, names, String.class));
   }
 
   private List<Integer> parseIndexes(JsonField event, String evidence) {
