@@ -1,5 +1,8 @@
 package dev.factd.checker;
 
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 
@@ -24,6 +27,30 @@ public record CheckResult(
     long missingNoticeCount,
     long duplicateNoticeCount,
     long constrainedLookupCount) {
+
+  /** Returns the verdict on two disjoint sets of facts and evidence records together. */
+  public CheckResult combine(CheckResult other) {
+    Map<Rule, Long> counts = new EnumMap<>(Rule.class);
+    counts.putAll(violationCounts);
+    other.violationCounts.forEach((rule, count) -> counts.merge(rule, count, Long::sum));
+    List<Violation> examples = new ArrayList<>();
+    for (Rule rule : counts.keySet()) {
+      Stream.concat(violations.stream(), other.violations.stream())
+          .filter(violation -> violation.rule() == rule)
+          .limit(Findings.MAX_EXAMPLES_PER_RULE)
+          .forEach(examples::add);
+    }
+    return new CheckResult(
+        counts,
+        examples,
+        operationCount + other.operationCount,
+        checkedOperationCount + other.checkedOperationCount,
+        unconvergedFactCount + other.unconvergedFactCount,
+        deliveredNoticeCount + other.deliveredNoticeCount,
+        missingNoticeCount + other.missingNoticeCount,
+        duplicateNoticeCount + other.duplicateNoticeCount,
+        constrainedLookupCount + other.constrainedLookupCount);
+  }
 
   public long violationCount() {
     return violationCounts.values().stream().mapToLong(Long::longValue).sum();

@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Checks every operation of a recorded history against the promises, on all cores. */
-public final class Checker {
-  /** Consecutive facts often share inputs, so each task takes a range and keeps one cache. */
-  private static final int MAX_TASK_COUNT = 2048;
-
+/**
+ * Checks every operation of a recorded history against the promises, on all cores. Thread-safe.
+ *
+ * <p>A history that is too large for one machine is divided by {@link
+ * dev.factd.checker.history.HistorySplitter}. The verdict is then the combination of every
+ * partition's {@link #checkFacts} and one {@link #checkEvidenceOnly}.
+ */
+public final class Checker implements AutoCloseable {
   private static final List<Validator> VALIDATORS =
       List.of(
           new DurabilityValidator(),
@@ -24,40 +27,80 @@ public final class Checker {
           new ValueValidator(),
           new NeedlessStaleValidator());
 
-  private Checker() {}
+  private final History history;
+  private final Partition partition;
+  private final Run run;
 
-  /** Checks the files under {@code historyDirectory}, whose writers must have been closed. */
+  /** Indexes the files under {@code historyDirectory}, whose writers must have been closed. */
+  public Checker(Path historyDirectory, Oracle oracle, Partition partition) throws IOException {
+    this.partition = partition;
+    history = new History(historyDirectory);
+    try {
+      run = new Run(history, oracle, partition);
+    } catch (RuntimeException e) {
+      history.close();
+      throw e;
+    }
+  }
+
+  /** Checks all facts and evidence records. */
   public static CheckResult checkHistory(Path historyDirectory, Oracle oracle) throws IOException {
-    try (History history = new History(historyDirectory)) {
-      Run run = new Run(history, oracle);
-      Findings findings = new Findings();
-      int factCount = oracle.getFactCount();
-      int taskSize = Math.max(64, Math.ceilDiv(factCount, MAX_TASK_COUNT));
-      IntStream.range(0, Math.ceilDiv(factCount, taskSize))
-          .parallel()
-          .map(task -> task * taskSize)
-          .forEach(
-              first -> checkFacts(run, findings, first, Math.min(factCount, first + taskSize)));
-      IntStream.range(0, oracle.getEvidenceCount())
-          .parallel()
-          .forEach(evidence -> checkEvidence(run, findings, evidence));
-      return findings.createResult(factCount);
+    Partition whole = Partition.createWhole(oracle.getFactCount());
+    try (Checker checker = new Checker(historyDirectory, oracle, whole)) {
+      return checker.checkFacts().combine(checker.checkEvidence());
     }
   }
 
-  private static void checkFacts(Run run, Findings findings, int firstFact, int endFact) {
+  /** Checks the evidence records, and ignores the events of facts. */
+  public static CheckResult checkEvidenceOnly(Path historyDirectory, Oracle oracle)
+      throws IOException {
+    try (Checker checker = new Checker(historyDirectory, oracle, Partition.createWhole(0))) {
+      return checker.checkEvidence();
+    }
+  }
+
+  /** {@code range} must be in this checker's partition. */
+  public AnnouncedCommits getAnnouncedCommits(int range) {
+    return run.getAnnouncedCommits(range);
+  }
+
+  /** Checks the facts of this checker's partition. */
+  public CheckResult checkFacts() {
+    Findings findings = new Findings();
+    int factCount = partition.streamRanges().parallel().map(range -> checkRange(findings, range)).sum();
+    return findings.createResult(factCount);
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+
+  /** Returns the range's fact count. Its facts often share inputs, so they share one cache. */
+  private int checkRange(Findings findings, int range) {
     Evaluator evaluator = new Evaluator(run);
+    int firstFact = partition.partitioning().getFirstFact(range);
+    int endFact = partition.partitioning().getEndFact(range);
     for (int fact = firstFact; fact < endFact; fact++) {
-      FactHistory history = new FactHistory(fact, run, evaluator, findings);
-      VALIDATORS.forEach(validator -> validator.checkFact(history));
+      FactHistory factHistory = new FactHistory(fact, run, evaluator, findings);
+      VALIDATORS.forEach(validator -> validator.checkFact(factHistory));
     }
+    return endFact - firstFact;
   }
 
-  private static void checkEvidence(Run run, Findings findings, int evidence) {
-    List<Event> events = run.index.readEvidenceEvents(evidence);
+  private CheckResult checkEvidence() {
+    Findings findings = new Findings();
+    IntStream.range(0, run.oracle.getEvidenceCount())
+        .parallel()
+        .forEach(evidence -> checkRecord(findings, evidence));
+    return findings.createResult(0);
+  }
+
+  private void checkRecord(Findings findings, int evidence) {
+    List<Event> events = run.readEvidenceEvents(evidence);
     findings.operationCount.add(
         events.stream().filter(event -> !(event instanceof Event.FinalEvidence)).count());
-    EvidenceHistory history = new EvidenceHistory(evidence, events, run, findings);
-    VALIDATORS.forEach(validator -> validator.checkEvidence(history));
+    EvidenceHistory evidenceHistory = new EvidenceHistory(evidence, events, run, findings);
+    VALIDATORS.forEach(validator -> validator.checkEvidence(evidenceHistory));
   }
 }

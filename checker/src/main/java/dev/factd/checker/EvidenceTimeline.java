@@ -43,6 +43,17 @@ final class EvidenceTimeline {
     Arrays.setAll(revisions, i -> versions[i].revision());
   }
 
+  /** Returns what {@link TimelineBuilder} would for one applied write, at a fraction of its cost. */
+  static EvidenceTimeline fromOnlyWrite(Event.Write write) {
+    long revision = write.revision();
+    long sendNanos = write.sendNanos();
+    return new EvidenceTimeline(
+        new Version[] {
+          new Version(0, revision, 0, Times.UNKNOWN, sendNanos, List.of()),
+          new Version(revision, NO_REVISION, write.digest(), sendNanos, Times.NEVER, List.of())
+        });
+  }
+
   Version getVersion(long revision) {
     int index = Arrays.binarySearch(revisions, revision);
     return versions[index >= 0 ? index : -index - 2];

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** Collects the violations and counters of all validators. Thread-safe. */
 final class Findings {
-  private static final int MAX_EXAMPLES_PER_RULE = 20;
+  static final int MAX_EXAMPLES_PER_RULE = 20;
   private static final Pattern TIME_FIELD = Pattern.compile("Nanos=(\\d+)");
 
   final LongAdder operationCount = new LongAdder();

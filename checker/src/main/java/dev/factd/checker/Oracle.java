@@ -23,6 +23,9 @@ public interface Oracle {
   /** Returns the digest of the fact's value, reading exactly what the fact's function reads. */
   long computeDigest(int fact, Inputs inputs);
 
+  /** Returns the digest that a {@link dev.factd.checker.history.Event.Load} gives the record. */
+  long computeInitialDigest(int evidence);
+
   String getFactKey(int fact);
 
   String getEvidenceKey(int evidence);

@@ -1,5 +1,11 @@
 package dev.factd.checker;
 
+import dev.factd.checker.history.Partitioning;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.Write;
 import dev.factd.checker.history.Event.WriteOutcome;
@@ -26,21 +32,32 @@ final class Run {
   private final LowerBounds acknowledgedRevisions;
   // What workers read of the records whose writes alone do not determine their timelines.
   private final Map<Integer, Set<Observation>> observations = new ConcurrentHashMap<>();
-  private final EvidenceTimeline[] timelines;
-  // For each fact, its announced versions in ascending order, then the revision of each.
-  private final long[][] announcedCommits;
+  private final Loads loads;
+  // Null for a record whose only write is its load.
+  private final @Nullable EvidenceTimeline[] timelines;
+  private final Partition partition;
+  // By range. Those of other partitions are fetched at their first use.
+  private final AtomicReferenceArray<@Nullable AnnouncedCommits> announcedCommits;
   private final long firstSendNanos;
 
-  Run(History history, Oracle oracle) {
+  Run(History history, Oracle oracle, Partition partition) {
     this.oracle = oracle;
-    index = new EventIndex(history, oracle);
+    this.partition = partition;
+    index = new EventIndex(history, oracle, partition);
     List<Event> runEvents = index.readRunEvents();
     faults = new Faults(EventIndex.selectEvents(runEvents, Event.Fault.class));
     subscriptions = EventIndex.selectEvents(runEvents, Event.Subscription.class);
-    List<Write> acknowledgedWrites =
+    loads = new Loads(EventIndex.selectEvents(runEvents, Event.Load.class), oracle);
+    int[] irregularRecords =
         IntStream.range(0, oracle.getEvidenceCount())
             .parallel()
-            .mapToObj(this::readWrites)
+            .filter(evidence -> !isOnlyLoaded(evidence))
+            .toArray();
+    List<Write> acknowledgedWrites =
+        Stream.concat(
+                Arrays.stream(irregularRecords).mapToObj(this::readWrites),
+                Stream.of(loads.listFirstWrites()))
+            .parallel()
             .flatMap(List::stream)
             .filter(write -> write.outcome() == WriteOutcome.APPLIED)
             .toList();
@@ -49,13 +66,17 @@ final class Run {
       history.visitEvents((event, _) -> collectObservations(event));
     }
     timelines = new EvidenceTimeline[oracle.getEvidenceCount()];
-    Arrays.parallelSetAll(timelines, evidence -> createBuilder(evidence).build());
+    Arrays.stream(irregularRecords)
+        .parallel()
+        .forEach(evidence -> timelines[evidence] = createBuilder(evidence).build());
     firstSendNanos =
-        Arrays.stream(timelines)
-            .mapToLong(EvidenceTimeline::getFirstSendNanos)
+        LongStream.concat(
+                Arrays.stream(irregularRecords)
+                    .mapToLong(evidence -> getTimeline(evidence).getFirstSendNanos()),
+                loads.listFirstWrites().stream().mapToLong(Write::sendNanos))
             .reduce(Times.NEVER, Times::getEarliest);
-    announcedCommits = new long[oracle.getFactCount()][];
-    Arrays.parallelSetAll(announcedCommits, this::readAnnouncedCommits);
+    announcedCommits = new AtomicReferenceArray<>(partition.partitioning().getRangeCount());
+    partition.streamRanges().parallel().forEach(this::readAnnouncedCommits);
   }
 
   /** Returns the newest revision that is known to have been acknowledged before {@code time}. */
@@ -64,7 +85,10 @@ final class Run {
   }
 
   EvidenceTimeline getTimeline(int evidence) {
-    return timelines[evidence];
+    EvidenceTimeline timeline = timelines[evidence];
+    return timeline != null
+        ? timeline
+        : EvidenceTimeline.fromOnlyWrite(Objects.requireNonNull(loads.findWrite(evidence)));
   }
 
   /** Returns when the first write of the run was sent. */
@@ -74,23 +98,46 @@ final class Run {
 
   /** Returns the revision in the notice of a commit, or -1 if no notice arrived. */
   long findCommitRevision(int fact, long version) {
-    long[] commits = announcedCommits[fact];
-    int position = Arrays.binarySearch(commits, 0, commits.length / 2, version);
-    return position < 0 ? -1 : commits[commits.length / 2 + position];
+    return getAnnouncedCommits(partition.partitioning().getRange(fact)).findRevision(fact, version);
+  }
+
+  AnnouncedCommits getAnnouncedCommits(int range) {
+    AnnouncedCommits commits = announcedCommits.get(range);
+    if (commits == null) {
+      // Two threads may fetch the same range, with equal results.
+      commits = partition.fetcher().apply(range);
+      announcedCommits.set(range, commits);
+    }
+    return commits;
+  }
+
+  /** Includes the write that loaded the record. */
+  List<Event> readEvidenceEvents(int evidence) {
+    List<Event> events = index.readEvidenceEvents(evidence);
+    Write load = loads.findWrite(evidence);
+    if (load != null) {
+      events.add(load);
+    }
+    return events;
   }
 
   TimelineBuilder createBuilder(int evidence) {
     TimelineBuilder builder =
-        new TimelineBuilder(index.readEvidenceEvents(evidence), acknowledgedRevisions);
+        new TimelineBuilder(readEvidenceEvents(evidence), acknowledgedRevisions);
     observations.getOrDefault(evidence, Set.of()).stream()
         .sorted(Comparator.comparingLong(Observation::version))
         .forEach(observation -> builder.addObservation(observation.version, observation.digest));
     return builder;
   }
 
+  private boolean isOnlyLoaded(int evidence) {
+    return loads.findWrite(evidence) != null
+        && EventIndex.selectEvents(index.readEvidenceEvents(evidence), Write.class).isEmpty();
+  }
+
   /** Also registers the record in {@link #observations} if its writes are ambiguous. */
   private List<Write> readWrites(int evidence) {
-    List<Write> writes = EventIndex.selectEvents(index.readEvidenceEvents(evidence), Write.class);
+    List<Write> writes = EventIndex.selectEvents(readEvidenceEvents(evidence), Write.class);
     for (Write write : writes) {
       if (write.outcome() == WriteOutcome.UNKNOWN || write.client() != writes.getFirst().client()) {
         observations.put(evidence, ConcurrentHashMap.newKeySet());
@@ -114,20 +161,11 @@ final class Run {
     }
   }
 
-  private long[] readAnnouncedCommits(int fact) {
-    List<Event.Notice> notices = index.readNotices(fact);
-    notices.sort(Comparator.comparingLong(Event.Notice::version));
-    List<Event.Notice> distinct = new ArrayList<>();
-    for (Event.Notice notice : notices) {
-      if (distinct.isEmpty() || distinct.getLast().version() != notice.version()) {
-        distinct.add(notice);
-      }
-    }
-    long[] commits = new long[2 * distinct.size()];
-    for (int i = 0; i < distinct.size(); i++) {
-      commits[i] = distinct.get(i).version();
-      commits[distinct.size() + i] = distinct.get(i).revision();
-    }
-    return commits;
+  private void readAnnouncedCommits(int range) {
+    Partitioning partitioning = partition.partitioning();
+    announcedCommits.set(
+        range,
+        AnnouncedCommits.readRange(
+            index, partitioning.getFirstFact(range), partitioning.getEndFact(range)));
   }
 }

@@ -1,5 +1,10 @@
 package dev.factd.checker;
 
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.util.function.IntFunction;
+import dev.factd.checker.history.Partitioning;
+import dev.factd.checker.history.HistorySplitter;
 import static dev.factd.checker.history.Event.ANY_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +68,11 @@ abstract class HistoryFixture {
         }
 
         @Override
+        public long computeInitialDigest(int evidence) {
+          return evidence + 1;
+        }
+
+        @Override
         public String getFactKey(int fact) {
           return "fact/" + fact;
         }
@@ -74,6 +84,7 @@ abstract class HistoryFixture {
       };
 
   @TempDir Path directory;
+  @TempDir Path partitionDirectory;
   final List<Event> events = new ArrayList<>();
 
   /** Events of a process on another machine. */
@@ -173,7 +184,7 @@ abstract class HistoryFixture {
     events.removeIf(event -> event instanceof Event.Notice || event instanceof Event.Subscription);
   }
 
-  /** Checks the history, and asserts that exactly these rules are broken. */
+  /** Checks the history, and asserts that exactly these rules are broken, also in partitions. */
   CheckResult assertBrokenRules(Rule... rules) throws IOException {
     try (HistoryWriter local = new HistoryWriter(directory, "local", 0);
         HistoryWriter remote = new HistoryWriter(directory, "remote", 1)) {
@@ -185,7 +196,43 @@ abstract class HistoryFixture {
         .as("rules broken by %s", result.violations())
         .containsExactlyInAnyOrder(rules);
     assertThat(result.checkedOperationCount()).isEqualTo(result.operationCount());
+    assertThat(checkPartitions())
+        .usingRecursiveComparison()
+        .ignoringFields("violations")
+        .isEqualTo(result);
     return result;
+  }
+
+  /** Splits the history so that COST is in another partition than QUOTE and ROUNDED. */
+  private CheckResult checkPartitions() throws IOException {
+    Partitioning partitioning = Partitioning.create(ORACLE.getFactCount(), 3);
+    for (int index = 0; index < partitioning.partitionCount(); index++) {
+      Files.createDirectories(partitionDirectory.resolve(Integer.toString(index)));
+    }
+    HistorySplitter.splitHistory(directory, partitioning, this::writePartitionFile);
+    List<Checker> checkers = new ArrayList<>();
+    IntFunction<AnnouncedCommits> fetcher =
+        range -> checkers.get(partitioning.getRangeOwner(range)).getAnnouncedCommits(range);
+    try {
+      for (int index = 0; index < partitioning.partitionCount(); index++) {
+        Path files = partitionDirectory.resolve(Integer.toString(index));
+        checkers.add(new Checker(files, ORACLE, new Partition(partitioning, index, fetcher)));
+      }
+      return checkers.stream()
+          .map(Checker::checkFacts)
+          .reduce(Checker.checkEvidenceOnly(directory, ORACLE), CheckResult::combine);
+    } finally {
+      checkers.forEach(Checker::close);
+    }
+  }
+
+  private void writePartitionFile(byte[] content, int partition) {
+    try {
+      Path files = partitionDirectory.resolve(Integer.toString(partition));
+      Files.write(Files.createTempFile(files, "part-", ".history"), content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   CheckResult assertLegal() throws IOException {

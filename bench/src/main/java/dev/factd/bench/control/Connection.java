@@ -1,6 +1,9 @@
 package dev.factd.bench.control;
 
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.net.InetAddress;
+import dev.factd.checker.CheckResult;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -11,16 +14,19 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
 /**
- * Length-prefixed JSON {@link Message}s over TCP. Any thread may send; one thread receives. Hints
+ * Length-prefixed CBOR {@link Message}s over TCP. Any thread may send; one thread receives. Hints
  * are sent by the connection's own thread.
  */
 public final class Connection implements AutoCloseable {
-  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+  private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int MAX_QUEUED_HINT_COUNT = 1024;
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+  private static final CBORMapper MAPPER =
+      CBORMapper.builder()
           .registerSubtypes(Message.class.getPermittedSubclasses())
           .registerSubtypes(Message.Request.class.getPermittedSubclasses())
+          // CheckResult.isConverged is no record component.
+          .withConfigOverride(
+ CheckResult.class, override -> override.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("converged")))
           .build();
 
   private final Socket socket;
@@ -37,11 +43,22 @@ public final class Connection implements AutoCloseable {
     hintSender = Thread.ofPlatform().daemon().name("bench-hints").start(this::sendHints);
   }
 
+  public InetAddress getLocalAddress() {
+    return socket.getLocalAddress();
+  }
+
+  /** Sends a request and receives its answer, on a connection that has no receiver thread. */
+  public synchronized <T extends Message> T exchangeMessages(Message request, Class<T> answerType)
+      throws IOException {
+    sendMessage(request);
+    return answerType.cast(receiveMessage());
+  }
+
   public void sendMessage(Message message) throws IOException {
-    byte[] json = MAPPER.writerFor(Message.class).writeValueAsBytes(message);
+    byte[] encoding = MAPPER.writerFor(Message.class).writeValueAsBytes(message);
     synchronized (output) {
-      output.writeInt(json.length);
-      output.write(json);
+      output.writeInt(encoding.length);
+      output.write(encoding);
       output.flush();
     }
   }
@@ -57,9 +74,9 @@ public final class Connection implements AutoCloseable {
       throw new IOException(
           "Control message length " + length + " is outside 0 to " + MAX_MESSAGE_BYTES);
     }
-    byte[] json = new byte[length];
-    input.readFully(json);
-    return MAPPER.readValue(json, Message.class);
+    byte[] encoding = new byte[length];
+    input.readFully(encoding);
+    return MAPPER.readValue(encoding, Message.class);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.factd.bench.control;
 
+import dev.factd.checker.CheckResult;
+import dev.factd.checker.AnnouncedCommits;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.factd.bench.workload.Workload;
 import java.util.List;
@@ -25,7 +27,7 @@ public sealed interface Message {
   /** The coordinator needs no such participant. */
   record Refusal(String cause) implements Message {}
 
-  /** {@code count} is the result of {@link RunClosedLoop}, and otherwise 0. */
+  /** {@code count} is 0 unless the request defines it. */
   record Done(long count) implements Message {}
 
   /**
@@ -68,11 +70,47 @@ public sealed interface Message {
   /** The subscriber records its next batch and never acknowledges it. */
   record WithholdAcknowledgement() implements Request {}
 
-  /** The participant stops, uploads its files unless they are local, and exits. */
+  /** The load generator defines its share of a family's facts. */
+  record DefineFacts(String family, boolean omitsInputHints) implements Request {}
+
+  /** The load generator records the final state of its share of the facts. Counts 1 if refused. */
+  record ReadFinalFacts() implements Request {}
+
+  /** The participant ends its role and closes its files. Only the requests below may follow. */
+  record Stop() implements Request {}
+
+  /** The participant sends its sample files, and optionally its history, as {@link FileChunk}s. */
+  record UploadFiles(boolean includesHistory) implements Request {}
+
+  /** The worker accepts its partition of the history, and sends {@link PartitionAddress}. */
+  record OpenPartition() implements Request {}
+
+  /** The participant sends each partition's events to the address at that index. */
+  record SendHistory(List<PartitionAddress> addresses) implements Request {}
+
+  /** The worker checks its partition, and sends {@link PartitionResult}. */
+  record CheckPartition(List<PartitionAddress> addresses) implements Request {}
+
+  /** The participant exits. */
   record Finish() implements Request {}
 
   /** The next bytes of a history or sample file of the participant. */
   record FileChunk(int fileIndex, String extension, byte[] content) implements Message {}
+
+  record PartitionAddress(String host, int port) implements Message {}
+
+  record PartitionResult(CheckResult result) implements Message {}
+
+  /** To a partition: a whole history file. */
+  record HistoryFile(byte[] content) implements Message {}
+
+  /** To a partition, which answers with {@link Done} when it has stored the earlier files. */
+  record Flush() implements Message {}
+
+  /** To a partition, which answers with {@link RangeCommits}. */
+  record FetchCommits(int range) implements Message {}
+
+  record RangeCommits(AnnouncedCommits commits) implements Message {}
 
   /** Sent periodically by a participant with its own clock, on which {@code sendNanos} is. */
   record Heartbeat(long sendNanos) implements Message {}

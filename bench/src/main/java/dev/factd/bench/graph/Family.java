@@ -1,5 +1,6 @@
 package dev.factd.bench.graph;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 
 /** The keys {@code name/0} to {@code name/(count - 1)}, with consecutive ids from firstId. */
@@ -10,6 +11,10 @@ public record Family(String name, boolean isFact, int firstId, int count, int va
 
   public String getKey(int id) {
     return name + "/" + (id - firstId);
+  }
+
+  public List<String> listKeys(List<Integer> ids) {
+    return ids.stream().map(this::getKey).toList();
   }
 
   /** Returns the id of a key of this family. */

@@ -133,6 +133,11 @@ public final class Graph implements Oracle {
   }
 
   @Override
+  public long computeInitialDigest(int evidence) {
+    return computeEvidenceDigest(evidence, 0);
+  }
+
+  @Override
   public String getFactKey(int fact) {
     return getFunction(fact).getFamily().getKey(fact);
   }

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
  */
 final class Participant {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
-  private static final int UPLOAD_CHUNK_BYTES = 1 << 20;
   private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
 
   private final Connection connection;
@@ -59,19 +58,32 @@ final class Participant {
             directory,
             knowledge,
             connection);
+    Message.Request request = configuration.settings();
     try (RoleHandler handler = createHandler(context)) {
-      Message.Request request = configuration.settings();
-      while (!(request instanceof Message.Finish)) {
-        connection.sendMessage(new Message.Done(handler.handleRequest(request)));
-        request = takeRequest();
+      while (!(request instanceof Message.Stop)) {
+        long count =
+            switch (request) {
+              case Message.DefineFacts define -> new BulkRequests(context).defineFacts(define);
+              case Message.ReadFinalFacts _ -> new BulkRequests(context).recordFinalFacts();
+              default -> handler.handleRequest(request);
+            };
+        request = answerAndTakeRequest(count);
       }
     }
-    if (isRemote) {
-      uploadFiles();
+    try (RoleHandler handler = new HistoryDelivery(context, directory.resolveSibling("partition"))) {
+      while (!(request instanceof Message.Finish)) {
+        request = answerAndTakeRequest(handler.handleRequest(request));
+      }
     }
     connection.sendMessage(new Message.Done(0));
-    // Closing with unread hints would reset the connection, and could discard the upload's end.
+    // Closing with unread hints would reset the connection, and could discard that answer.
     requests.take();
+  }
+
+  private Message.Request answerAndTakeRequest(long count)
+      throws IOException, InterruptedException {
+    connection.sendMessage(new Message.Done(count));
+    return takeRequest();
   }
 
   private RoleHandler createHandler(RoleContext context) throws IOException {
@@ -113,23 +125,6 @@ final class Participant {
       }
     } catch (IOException | InterruptedException _) {
       // The receiver thread reports the end of the connection.
-    }
-  }
-
-  private void uploadFiles() throws IOException {
-    List<Path> files;
-    try (Stream<Path> paths = Files.list(directory)) {
-      files = paths.toList();
-    }
-    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-      Path file = files.get(fileIndex);
-      try (InputStream input = Files.newInputStream(file)) {
-        for (long offset = 0; offset < Files.size(file); offset += UPLOAD_CHUNK_BYTES) {
-          byte[] content = input.readNBytes(UPLOAD_CHUNK_BYTES);
-          connection.sendMessage(
-              new Message.FileChunk(fileIndex, MoreFiles.getFileExtension(file), content));
-        }
-      }
     }
   }
 }

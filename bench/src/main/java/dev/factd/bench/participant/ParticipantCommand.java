@@ -1,5 +1,6 @@
 package dev.factd.bench.participant;
 
+import java.util.Objects;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -73,12 +74,15 @@ public final class ParticipantCommand implements Callable<Integer> {
     Sleeps.minimizeTimerSlack();
     boolean isRemote = historyDirectory == null;
     Path directory =
-        historyDirectory == null ? Files.createTempDirectory("factd-bench-") : historyDirectory;
+        historyDirectory == null
+            ? Files.createDirectory(Files.createTempDirectory("factd-bench-").resolve("history"))
+            : historyDirectory;
     try (Connection connection = new Connection(openSocket())) {
       new Participant(connection, role, directory, isRemote, credentials).runUntilFinished(index);
     } finally {
       if (isRemote) {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        MoreFiles.deleteRecursively(
+            Objects.requireNonNull(directory.getParent()), RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
     return 0;

@@ -6,7 +6,7 @@ import java.io.IOException;
 /** The behavior of one role. Called on the participant's request thread. */
 interface RoleHandler extends AutoCloseable {
   /** Returns the count for {@link Message.Done}. The first request is {@link Message.Settings}. */
-  long handleRequest(Message.Request request) throws InterruptedException;
+  long handleRequest(Message.Request request) throws IOException, InterruptedException;
 
   /** Stops the role and closes its files. */
   @Override

@@ -34,6 +34,17 @@ public final class BenchOptions {
               + " on this unauthenticated address. Their faults are skipped.")
   public @Nullable HostAndPort listenAddress;
 
+  /**
+   * Makes the history's size independent of this machine's disk and memory. It is off because a
+   * failed run then leaves no history to examine, and each partition resolves writes with unknown
+   * outcomes from its own attempts only. Use it above about 100 million facts. See
+   * journal/history-checker.md.
+   */
+  @Option(
+      names = "--check-on-workers",
+      description = "With --listen: divide the history among the workers, and check it there.")
+  public boolean checksOnWorkers;
+
   @Option(
       names = "--load-generators",
       paramLabel = "N",

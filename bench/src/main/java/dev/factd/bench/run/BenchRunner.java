@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import java.io.IOException;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
@@ -73,6 +74,7 @@ public final class BenchRunner {
 
   private Report runPhases(List<RunAction> extraActions) throws Exception {
     boolean isConverged;
+    CheckResult check = null;
     try (run) {
       startProcesses();
       long startTermSum = loadGraph().sumTerms();
@@ -91,14 +93,21 @@ public final class BenchRunner {
       isConverged = progress.isPresent();
       isConverged &= FinalStateReader.recordFinalState(run);
       putResourceUsage();
-      run.getParticipants().finishAll();
+      if (run.getOptions().checksOnWorkers) {
+        check = new HistoryCollector(run).checkOnWorkers();
+      } else {
+        new HistoryCollector(run).collectAllFiles();
+      }
     } finally {
       // A failed thread interrupts this one, so its exception replaces the InterruptedException.
       run.checkThreads();
     }
-    run.printProgress("checking the history");
-    CheckResult check = Checker.checkHistory(run.getHistoryDirectory(), run.getGraph());
-    run.printProgress("checked %,d operations", check.checkedOperationCount());
+    if (check == null) {
+      run.printProgress("checking the history");
+      check = Checker.checkHistory(run.getHistoryDirectory(), run.getGraph());
+    }
+    run.printProgress(
+        "checked %,d operations: %,d violations", check.checkedOperationCount(), check.violationCount());
     if (!run.getOptions().isPeak) {
       new TrafficAnalysis(run).putFigures(figures);
     }
@@ -122,19 +131,30 @@ public final class BenchRunner {
     loader.requireEmptyCluster(progress);
     loader.createSubscriptions();
     run.getParticipants().startAll();
+    if (run.getParticipants().isLocal()) {
+      run.getParticipants().waitUntilAllStarted();
+    }
   }
 
-  private ClusterProgress loadGraph() throws InterruptedException, TimeoutException {
+  private ClusterProgress loadGraph() throws IOException, InterruptedException, TimeoutException {
     int factCount = run.getGraph().getFactCount();
     run.printProgress("loading %,d facts", factCount);
     long startNanos = System.nanoTime();
-    new GraphLoader(run).loadGraph();
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    GraphLoader loader = new GraphLoader(run);
+    loader.loadEvidence();
+    double evidenceSeconds = (System.nanoTime() - startNanos) / 1e9;
+    run.printProgress("wrote the evidence in %.1f s", evidenceSeconds);
+    // Remote participants may join while the evidence is written. The wait is not load time.
+    run.getParticipants().waitUntilAllStarted();
+    long factStartNanos = System.nanoTime();
+    loader.loadFacts();
+    double seconds = evidenceSeconds + (System.nanoTime() - factStartNanos) / 1e9;
     run.printProgress("loaded in %.1f s", seconds);
     figures
         .putObject("load")
         .put("fact_count", factCount)
         .put("duration_s", Figures.round(seconds))
+        .put("evidence_duration_s", Figures.round(evidenceSeconds))
         .put("commits_per_s", Figures.divide(factCount, seconds));
     return run.getMonitor().waitUntilConverged("load");
   }

@@ -75,8 +75,9 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   }
 
   String formatCounts() {
-    return "%,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders"
+    return "%,d records, %,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders"
         .formatted(
+            nodes.stream().mapToLong(NodeStatus::getEvidenceCount).max().orElse(0),
             sumFacts(),
             sumStaleFacts(),
             sumCommits(),

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EvidenceWriter implements AutoCloseable {
   private static final int CLIENT_ID = 0;
+  private static final long LOAD_GENERATION = 0;
 
   private final Run run;
   private final Graph graph;
@@ -56,8 +57,9 @@ public final class EvidenceWriter implements AutoCloseable {
         WriteRequest.newBuilder().setMaxHoldMs(0), records, generation, System.nanoTime());
   }
 
+  /** Gives consecutive records their initial values. */
   CompletableFuture<Measurements.Write> loadRecords(List<Integer> records) {
-    return putRecords(WriteRequest.newBuilder(), records, 0, System.nanoTime());
+    return putRecords(WriteRequest.newBuilder(), records, LOAD_GENERATION, System.nanoTime());
   }
 
   CompletableFuture<Measurements.Write> setFunctionVersion(Family family, int version) {
@@ -131,8 +133,14 @@ public final class EvidenceWriter implements AutoCloseable {
           long endNanos = System.nanoTime();
           WriteOutcome outcome = classifyOutcome(response, failure);
           long revision = outcome == WriteOutcome.APPLIED ? response.getRevision() : 0;
-          for (int evidence : records) {
+          if (generation == LOAD_GENERATION && outcome == WriteOutcome.APPLIED) {
             run.getHistory()
+                .append(
+                    new Event.Load(
+                        records.getFirst(), records.size(), CLIENT_ID, sequence, sendNanos, endNanos, revision));
+          } else {
+            for (int evidence : records) {
+              run.getHistory()
                 .append(
                     new Event.Write(
                         evidence,
@@ -144,6 +152,7 @@ public final class EvidenceWriter implements AutoCloseable {
                         endNanos,
                         outcome,
                         revision));
+            }
           }
           if (lastRevision.getAndAccumulate(revision, Math::max) < revision) {
             run.getParticipants().announceRevision(revision);

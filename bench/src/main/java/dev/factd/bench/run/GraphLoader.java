@@ -1,5 +1,9 @@
 package dev.factd.bench.run;
 
+import dev.factd.bench.Batches;
+import dev.factd.bench.control.Message;
+import dev.factd.bench.control.Role;
+import java.io.IOException;
 import dev.factd.bench.Clients;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Family;
@@ -17,9 +21,6 @@ import java.util.concurrent.TimeoutException;
 
 /** The initial load, through the define, claim and commit path. Runs on the run's thread. */
 final class GraphLoader {
-  private static final int MAX_DEFINE_ATTEMPT_COUNT = 5;
-  private static final int ESTIMATED_HINT_BYTES = 40;
-
   private final Run run;
   private final Graph graph;
 
@@ -47,9 +48,15 @@ final class GraphLoader {
     }
   }
 
+  /** Returns when every evidence record is written. */
+  void loadEvidence() throws InterruptedException, TimeoutException {
+    Future<?> requests = run.startThread("bench-load", _ -> writeEvidence());
+    run.getMonitor().waitUntil("load", _ -> requests.isDone());
+  }
+
   /** Returns when every fact is VALID. Workers commit while later facts are still being defined. */
-  void loadGraph() throws InterruptedException, TimeoutException {
-    Future<?> requests = run.startThread("bench-load", _ -> sendRequests());
+  void loadFacts() throws InterruptedException, TimeoutException {
+    Future<?> requests = run.startThread("bench-load", _ -> defineFacts());
     run.getMonitor()
         .waitUntil(
             "load",
@@ -59,52 +66,25 @@ final class GraphLoader {
                         graph.getFactCount(), run.getWriter().getLastRevision()));
   }
 
-  private void sendRequests() throws InterruptedException, ExecutionException {
+  private void writeEvidence() throws InterruptedException, ExecutionException {
     EvidenceWriter writer = run.getWriter();
-    try (Batches batches = new Batches(run.createClientOptions())) {
+    try (Batches batches = new Batches(run.createClientOptions(), 0, 1)) {
       for (Family family : graph.getEvidenceFamilies()) {
         batches.processFamily(
             family,
             family.valueBytes(),
             (_, records) -> writer.requireApplied(writer.loadRecords(records).get()));
       }
-      for (FactFunctionModel function : graph.getFunctions()) {
-        Family family = function.getFamily();
-        batches.processFamily(
-            family,
-            listHints(function, family.firstId()).length * ESTIMATED_HINT_BYTES,
-            (client, facts) ->
-                defineFacts(
-                    client, facts.stream().map(fact -> createDefinition(function, fact)).toList()));
-      }
     }
   }
 
-  private int[] listHints(FactFunctionModel function, int fact) {
-    return run.getOptions().omitsInputHints ? new int[0] : function.listStaticInputs(fact);
-  }
-
-  private Definition createDefinition(FactFunctionModel function, int fact) {
-    Family family = function.getFamily();
-    Definition.Builder definition =
-        Definition.newBuilder().setKey(family.getKey(fact)).setFunction(family.name());
-    Arrays.stream(listHints(function, fact))
-        .distinct()
-        .forEach(reference -> definition.addInputHints(graph.getInputKey(reference)));
-    return definition.build();
-  }
-
-  /** Repeating a definition changes nothing, so a request with any outcome may be retried. */
-  private static void defineFacts(FactdClient client, List<Definition> definitions) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        client.defineAll(definitions);
-        return;
-      } catch (FactdException e) {
-        if (e instanceof PermanentException || attempt == MAX_DEFINE_ATTEMPT_COUNT) {
-          throw e;
-        }
-      }
+  /** One family after another, so that every input is defined before its dependents. */
+  private void defineFacts() throws IOException, InterruptedException {
+    for (FactFunctionModel function : graph.getFunctions()) {
+      run.getParticipants()
+          .requestAll(
+              Role.LOAD,
+              new Message.DefineFacts(function.getFamily().name(), run.getOptions().omitsInputHints));
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.factd.bench.run;
 
+import java.util.Objects;
+import dev.factd.checker.CheckResult;
+import org.jspecify.annotations.Nullable;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import java.io.IOException;
@@ -27,6 +30,8 @@ final class ParticipantLink {
   private final long[] recentOffsetNanos = new long[OFFSET_WINDOW_SIZE];
   private int heartbeatCount;
   private volatile boolean isClosed;
+  private volatile Message.@Nullable PartitionAddress partitionAddress;
+  private volatile @Nullable CheckResult partitionResult;
 
   ParticipantLink(String name, Connection connection, Path historyDirectory) {
     this.name = name;
@@ -44,6 +49,16 @@ final class ParticipantLink {
     pendingRequests.add(answer);
     connection.sendMessage(request);
     return answer;
+  }
+
+  /** Requires the answer to {@link Message.OpenPartition}. */
+  Message.PartitionAddress getPartitionAddress() {
+    return Objects.requireNonNull(partitionAddress);
+  }
+
+  /** Requires the answer to {@link Message.CheckPartition}. */
+  CheckResult getPartitionResult() {
+    return Objects.requireNonNull(partitionResult);
   }
 
   void offerHint(Message hint) {
@@ -69,6 +84,8 @@ final class ParticipantLink {
           case Message.KnownNotices notices -> noticeListener.accept(notices);
           case Message.LookupFailure failure -> failureListener.accept(failure.cause());
           case Message.FileChunk chunk -> appendChunk(chunk);
+          case Message.PartitionAddress address -> partitionAddress = address;
+          case Message.PartitionResult verdict -> partitionResult = verdict.result();
           case Message other ->
               throw new IOException("unexpected message " + other.getClass().getSimpleName());
         }

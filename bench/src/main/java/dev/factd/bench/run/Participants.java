@@ -120,8 +120,8 @@ public final class Participants implements AutoCloseable {
     waitUntilConfigured(member);
   }
 
-  /** Starts or waits for all participants. */
-  void startAll() throws IOException, InterruptedException {
+  /** Starts the local participants, or lets remote ones join. */
+  void startAll() throws IOException {
     var _ = run.startThread("bench-accept", _ -> acceptConnections());
     if (isLocal()) {
       for (Member member : members) {
@@ -137,6 +137,9 @@ public final class Participants implements AutoCloseable {
           getCount(Role.LOAD),
           listener.getLocalPort());
     }
+  }
+
+  void waitUntilAllStarted() throws IOException, InterruptedException {
     for (Member member : members) {
       waitUntilConfigured(member);
     }
@@ -188,9 +191,15 @@ public final class Participants implements AutoCloseable {
         .sum();
   }
 
-  /** Stops every participant, and returns when all their files are in the history directory. */
-  void finishAll() throws IOException, InterruptedException {
-    sumAnswers(sendRequests(members.stream(), new Message.Finish()));
+  /** Sends a request to all of these roles. The future completes with the sum of the counts. */
+  CompletableFuture<Long> startRequests(List<Role> roles, Message.Request request)
+      throws IOException {
+    return combineAnswers(sendRequests(roles.stream().flatMap(this::findMembers), request));
+  }
+
+  /** Returns the links of the running participants of a role, by index. */
+  List<ParticipantLink> listLinks(Role role) {
+    return findMembers(role).flatMap(member -> Stream.ofNullable(member.link)).toList();
   }
 
   @Override
@@ -249,17 +258,18 @@ public final class Participants implements AutoCloseable {
     return answers;
   }
 
+  private static CompletableFuture<Long> combineAnswers(List<CompletableFuture<Long>> answers) {
+    return answers.stream()
+        .reduce(CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
+  }
+
   private static long sumAnswers(List<CompletableFuture<Long>> answers)
       throws InterruptedException {
-    long sum = 0;
-    for (CompletableFuture<Long> answer : answers) {
-      try {
-        sum += answer.get();
-      } catch (ExecutionException e) {
-        throw new IllegalStateException(e.getCause());
-      }
+    try {
+      return combineAnswers(answers).get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
     }
-    return sum;
   }
 
   /** Offers the hint to a random group of at most {@code maxReceiverCount} participants. */

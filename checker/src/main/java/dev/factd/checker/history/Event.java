@@ -83,6 +83,21 @@ public sealed interface Event {
       long revision)
       implements Event {}
 
+  /**
+   * An applied write that gave {@code count} consecutive records the values of {@link
+   * dev.factd.checker.Oracle#computeInitialDigest}. It stands for one {@link Write} of each. The
+   * loads of a history must not overlap.
+   */
+  record Load(
+      int firstEvidence,
+      int count,
+      int client,
+      long sequence,
+      long sendNanos,
+      long endNanos,
+      long revision)
+      implements Event {}
+
   /** A successful read of an evidence record. Version and digest are 0 if it was absent. */
   record EvidenceRead(
       int evidence, int node, long startNanos, long endNanos, long version, long digest)

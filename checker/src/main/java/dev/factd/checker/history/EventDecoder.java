@@ -40,6 +40,8 @@ final class EventDecoder {
       case Format.NOTICE ->
           new Event.Notice(id, readInt(), readTime(), readLong(), readLong(), readInt() != 0);
       case Format.WRITE -> readWrite(id);
+      case Format.LOAD ->
+          new Event.Load(id, readInt(), readInt(), readLong(), readTime(), readEnd(), readLong());
       case Format.EVIDENCE_READ ->
           new Event.EvidenceRead(id, readInt(), readTime(), readEnd(), readLong(), readDigest());
       case Format.SUBSCRIPTION -> new Event.Subscription(id, readTime());

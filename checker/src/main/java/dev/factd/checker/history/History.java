@@ -1,5 +1,7 @@
 package dev.factd.checker.history;
 
+import java.lang.foreign.ValueLayout;
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +21,44 @@ import java.util.zip.CRC32C;
  * as {@link Times} describes; differences between times of one clock are preserved.
  */
 public final class History implements AutoCloseable {
+  public static final String FILE_SUFFIX = ".history";
+
   private static final int OFFSET_BITS = 44;
+
+  /** Small enough for a control message of the benchmark, even if one partition gets all. */
+  private static final int CHUNK_BYTES = 8 << 20;
+
+  /** Consecutive blocks of one file, with that file's header. */
+  final class Chunk {
+    private final List<Block> chunkBlocks = new ArrayList<>();
+
+    byte[] readFileHeader() {
+      return getContent().asSlice(0, Format.FILE_HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
+    }
+
+    /** Passes every event with its encoding to {@code visitor}, on the calling thread. */
+    void visitEncodings(BiConsumer<Event, MemorySegment> visitor) {
+      MemorySegment content = getContent();
+      for (Block block : chunkBlocks) {
+        EventDecoder decoder = createDecoder(block.fileIndex(), block.offset());
+        while (decoder.getOffset() < block.offset() + block.length()) {
+          long offset = decoder.getOffset();
+          Event event = decoder.readEvent();
+          visitor.accept(event, content.asSlice(offset, decoder.getOffset() - offset));
+        }
+      }
+    }
+
+    private MemorySegment getContent() {
+      return files.get(chunkBlocks.getFirst().fileIndex()).content();
+    }
+
+    private boolean canAdd(Block block) {
+      Block first = chunkBlocks.getFirst();
+      return block.fileIndex() == first.fileIndex()
+          && block.offset() - first.offset() < CHUNK_BYTES;
+    }
+  }
 
   private record MappedFile(Path path, MemorySegment content, long clockId, long baseNanos) {}
 
@@ -34,7 +73,7 @@ public final class History implements AutoCloseable {
   public History(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path :
-          paths.filter(each -> each.toString().endsWith(Format.FILE_SUFFIX)).sorted().toList()) {
+          paths.filter(each -> each.toString().endsWith(FILE_SUFFIX)).sorted().toList()) {
         mapFile(path);
       }
       blocks.parallelStream().forEach(this::verifyChecksum);
@@ -67,6 +106,17 @@ public final class History implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
+  }
+
+  List<Chunk> listChunks() {
+    List<Chunk> chunks = new ArrayList<>();
+    for (Block block : blocks) {
+      if (chunks.isEmpty() || !chunks.getLast().canAdd(block)) {
+        chunks.add(new Chunk());
+      }
+      chunks.getLast().chunkBlocks.add(block);
+    }
+    return chunks;
   }
 
   private EventDecoder createDecoder(int fileIndex, long offset) {

@@ -1,5 +1,6 @@
 package dev.factd.checker.history;
 
+import java.util.List;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,7 +34,7 @@ public final class HistoryWriter implements AutoCloseable {
   public HistoryWriter(Path directory, String name, long clockId) {
     try {
       Files.createDirectories(directory);
-      Path file = Files.createTempFile(directory, name + "-", Format.FILE_SUFFIX);
+      Path file = Files.createTempFile(directory, name + "-", History.FILE_SUFFIX);
       output = new FileOutputStream(file.toFile());
       ByteBuffer header =
           ByteBuffer.allocate(Format.FILE_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -57,6 +58,14 @@ public final class HistoryWriter implements AutoCloseable {
       case Event.Notice notice -> putNotice(notice);
       case Event.Attempt attempt -> putAttempt(attempt);
       case Event.Write write -> putWrite(write);
+      case Event.Load load -> {
+        putTag(Format.LOAD, load.firstEvidence());
+        putNumber(load.count());
+        putNumber(load.client());
+        putNumber(load.sequence());
+        putInterval(load.sendNanos(), load.endNanos());
+        putNumber(load.revision());
+      }
       case Event.EvidenceRead read -> {
         putTag(Format.EVIDENCE_READ, read.evidence());
         putNumber(read.node());
@@ -89,15 +98,17 @@ public final class HistoryWriter implements AutoCloseable {
     }
   }
 
+  /** Takes the lock once for all events. */
+  public synchronized void appendAll(List<? extends Event> events) {
+    events.forEach(this::append);
+  }
+
   /** Hands the buffered events to the operating system, so that they survive SIGKILL. */
   public synchronized void flush() {
-    int payloadBytes = buffer.position() - Format.BLOCK_HEADER_BYTES;
-    if (payloadBytes == 0) {
+    if (buffer.position() == Format.BLOCK_HEADER_BYTES) {
       return;
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(Format.BLOCK_HEADER_BYTES, payloadBytes));
-    buffer.putInt(0, payloadBytes).putInt(Integer.BYTES, (int) checksum.getValue());
+    Format.putBlockHeader(buffer.array(), 0, buffer.position());
     try {
       output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package dev.factd.systemtests.bench;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -72,8 +74,9 @@ class BenchCommandTest {
         .allSatisfy(rate -> assertThat(rate.asDouble()).isPositive());
   }
 
-  @Test
-  void separateCommandsUploadTheirHistories() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void separateCommandsHaveTheirHistoriesChecked(boolean checksOnWorkers) throws Exception {
     String address = "127.0.0.1:" + findFreePort();
     List<JavaProcess> participants = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).start()) {
@@ -87,7 +90,7 @@ class BenchCommandTest {
       String endpoints = "--endpoints=" + String.join(",", cluster.getEndpoints());
 
       JsonNode report =
-          runSuccessfully(findAllEventsWorkload(), endpoints, "--listen", address, "--duration=4");
+          runSuccessfully(findAllEventsWorkload(), endpoints, "--listen", address, "--duration=4", "--check-on-workers=" + checksOnWorkers);
 
       assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
       assertThat(report.at("/storms/0/recovery_ms").asDouble()).isPositive();
