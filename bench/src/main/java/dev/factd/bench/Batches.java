@@ -63,7 +63,8 @@ public final class Batches implements AutoCloseable {
       loops.add(
           () -> {
             long firstId;
-            while ((firstId = nextId.getAndAdd((long) shareCount * batchSize)) < family.getEndId()) {
+            while ((firstId = nextId.getAndAdd((long) shareCount * batchSize))
+                < family.getEndId()) {
               int endId = (int) Math.min(firstId + batchSize, family.getEndId());
               task.processBatch(client, IntStream.range((int) firstId, endId).boxed().toList());
             }

@@ -78,7 +78,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void validateOptions() {
     requireOption(durationSeconds == null || durationSeconds > 0, "--duration must be above 0");
-    requireOption(!options.checksOnWorkers || options.listenAddress != null, "--check-on-workers requires --listen");
+    requireOption(
+        !options.checksOnWorkers || options.listenAddress != null,
+        "--check-on-workers requires --listen");
     requireOption(options.warmupSeconds >= 0, "--warmup must be at least 0");
     requireOption(options.peakPhaseSeconds > 0, "--peak-phase must be above 0");
     requireOption(options.peerDelayMillis >= 0, "--peer-delay-ms must be at least 0");

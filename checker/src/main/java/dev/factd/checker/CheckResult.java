@@ -2,9 +2,9 @@ package dev.factd.checker;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The verdict on a history.

@@ -67,7 +67,8 @@ public final class Checker implements AutoCloseable {
   /** Checks the facts of this checker's partition. */
   public CheckResult checkFacts() {
     Findings findings = new Findings();
-    int factCount = partition.streamRanges().parallel().map(range -> checkRange(findings, range)).sum();
+    int factCount =
+        partition.streamRanges().parallel().map(range -> checkRange(findings, range)).sum();
     return findings.createResult(factCount);
   }
 

@@ -43,7 +43,9 @@ final class EvidenceTimeline {
     Arrays.setAll(revisions, i -> versions[i].revision());
   }
 
-  /** Returns what {@link TimelineBuilder} would for one applied write, at a fraction of its cost. */
+  /**
+   * Returns what {@link TimelineBuilder} would for one applied write, at a fraction of its cost.
+   */
   static EvidenceTimeline fromOnlyWrite(Event.Write write) {
     long revision = write.revision();
     long sendNanos = write.sendNanos();

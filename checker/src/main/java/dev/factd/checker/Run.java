@@ -1,24 +1,23 @@
 package dev.factd.checker;
 
-import dev.factd.checker.history.Partitioning;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.Write;
 import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.checker.history.History;
+import dev.factd.checker.history.Partitioning;
 import dev.factd.checker.history.Times;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the validators of every fact and evidence record need to know of a run. Thread-safe. */
 final class Run {

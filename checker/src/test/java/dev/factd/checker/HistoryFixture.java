@@ -1,10 +1,5 @@
 package dev.factd.checker;
 
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.util.function.IntFunction;
-import dev.factd.checker.history.Partitioning;
-import dev.factd.checker.history.HistorySplitter;
 import static dev.factd.checker.history.Event.ANY_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,11 +8,16 @@ import dev.factd.checker.history.Event.AttemptOutcome;
 import dev.factd.checker.history.Event.Input;
 import dev.factd.checker.history.Event.Status;
 import dev.factd.checker.history.Event.WriteOutcome;
+import dev.factd.checker.history.HistorySplitter;
 import dev.factd.checker.history.HistoryWriter;
+import dev.factd.checker.history.Partitioning;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +69,7 @@ abstract class HistoryFixture {
 
         @Override
         public long computeInitialDigest(int evidence) {
-          return evidence + 1;
+          return evidence + 1L;
         }
 
         @Override

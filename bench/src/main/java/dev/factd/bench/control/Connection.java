@@ -1,14 +1,14 @@
 package dev.factd.bench.control;
 
-import java.net.InetAddress;
-import dev.factd.checker.CheckResult;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.factd.checker.CheckResult;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -26,7 +26,10 @@ public final class Connection implements AutoCloseable {
           .registerSubtypes(Message.Request.class.getPermittedSubclasses())
           // CheckResult.isConverged is no record component.
           .withConfigOverride(
- CheckResult.class, override -> override.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("converged")))
+              CheckResult.class,
+              override ->
+                  override.setIgnorals(
+                      JsonIgnoreProperties.Value.forIgnoredProperties("converged")))
           .build();
 
   private final Socket socket;

@@ -1,9 +1,9 @@
 package dev.factd.bench.control;
 
-import dev.factd.checker.CheckResult;
-import dev.factd.checker.AnnouncedCommits;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.factd.bench.workload.Workload;
+import dev.factd.checker.AnnouncedCommits;
+import dev.factd.checker.CheckResult;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package dev.factd.bench.graph;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** The keys {@code name/0} to {@code name/(count - 1)}, with consecutive ids from firstId. */
 public record Family(String name, boolean isFact, int firstId, int count, int valueBytes) {

@@ -1,11 +1,11 @@
 package dev.factd.bench.participant;
 
-import dev.factd.checker.history.History;
 import com.google.common.io.MoreFiles;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.partition.PartitionClients;
 import dev.factd.bench.partition.PartitionServer;
+import dev.factd.checker.history.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -64,7 +64,9 @@ final class HistoryDelivery implements RoleHandler {
     List<Path> files;
     try (Stream<Path> paths = Files.list(context.directory())) {
       files =
-          paths.filter(file -> includesHistory || !file.toString().endsWith(History.FILE_SUFFIX)).toList();
+          paths
+              .filter(file -> includesHistory || !file.toString().endsWith(History.FILE_SUFFIX))
+              .toList();
     }
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       Path file = files.get(fileIndex);

@@ -1,20 +1,15 @@
 package dev.factd.bench.participant;
 
-import com.google.common.io.MoreFiles;
 import dev.factd.bench.Credentials;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.graph.Graph;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.stream.Stream;
 
 /**
  * A participant's side of the control protocol. The calling thread executes requests, and a
@@ -70,7 +65,8 @@ final class Participant {
         request = answerAndTakeRequest(count);
       }
     }
-    try (RoleHandler handler = new HistoryDelivery(context, directory.resolveSibling("partition"))) {
+    try (RoleHandler handler =
+        new HistoryDelivery(context, directory.resolveSibling("partition"))) {
       while (!(request instanceof Message.Finish)) {
         request = answerAndTakeRequest(handler.handleRequest(request));
       }

@@ -1,11 +1,11 @@
 package dev.factd.bench.participant;
 
-import dev.factd.bench.workload.Workload;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.bench.Clients;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.sample.NoticeSample;
 import dev.factd.bench.sample.SampleWriter;
+import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.HistoryWriter;
 import dev.factd.client.FactdClient;

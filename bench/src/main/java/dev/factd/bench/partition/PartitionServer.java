@@ -1,12 +1,12 @@
 package dev.factd.bench.partition;
 
-import dev.factd.checker.history.History;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.checker.CheckResult;
 import dev.factd.checker.Checker;
 import dev.factd.checker.Oracle;
 import dev.factd.checker.Partition;
+import dev.factd.checker.history.History;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,7 +73,8 @@ public final class PartitionServer implements AutoCloseable {
       while (true) {
         switch (connection.receiveMessage()) {
           case Message.HistoryFile file ->
-              Files.write(Files.createTempFile(directory, "part-", History.FILE_SUFFIX), file.content());
+              Files.write(
+                  Files.createTempFile(directory, "part-", History.FILE_SUFFIX), file.content());
           case Message.Flush _ -> connection.sendMessage(new Message.Done(0));
           case Message.FetchCommits fetch ->
               connection.sendMessage(
@@ -85,7 +86,8 @@ public final class PartitionServer implements AutoCloseable {
     } catch (EOFException _) {
       // The client has finished.
     } catch (IOException e) {
-      System.err.println("The connection from " + socket.getRemoteSocketAddress() + " failed: " + e);
+      System.err.println(
+          "The connection from " + socket.getRemoteSocketAddress() + " failed: " + e);
     }
   }
 }

@@ -140,8 +140,8 @@ public final class TrafficAnalysis {
           .put("lookup_p99_ms", latencies.getPercentileMillis(99))
           .put("stale_count", staleCounts.get(second))
           .put("commit_count", commitCounts.getOrDefault(second, 0L))
-.put("rss_bytes", rssBytes.get(second))
-.put("disk_bytes", diskBytes.get(second));
+          .put("rss_bytes", rssBytes.get(second))
+          .put("disk_bytes", diskBytes.get(second));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.factd.bench.run;
 
-import java.io.IOException;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
@@ -15,6 +14,7 @@ import dev.factd.bench.workload.WorkloadException;
 import dev.factd.checker.CheckResult;
 import dev.factd.checker.Checker;
 import dev.factd.launcher.LocalNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +107,8 @@ public final class BenchRunner {
       check = Checker.checkHistory(run.getHistoryDirectory(), run.getGraph());
     }
     run.printProgress(
-        "checked %,d operations: %,d violations", check.checkedOperationCount(), check.violationCount());
+        "checked %,d operations: %,d violations",
+        check.checkedOperationCount(), check.violationCount());
     if (!run.getOptions().isPeak) {
       new TrafficAnalysis(run).putFigures(figures);
     }

@@ -1,8 +1,8 @@
 package dev.factd.bench.run;
 
-import dev.factd.launcher.LocalNode;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
+import dev.factd.launcher.LocalNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;

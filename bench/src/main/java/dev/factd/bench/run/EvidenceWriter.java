@@ -137,21 +137,27 @@ public final class EvidenceWriter implements AutoCloseable {
             run.getHistory()
                 .append(
                     new Event.Load(
-                        records.getFirst(), records.size(), CLIENT_ID, sequence, sendNanos, endNanos, revision));
+                        records.getFirst(),
+                        records.size(),
+                        CLIENT_ID,
+                        sequence,
+                        sendNanos,
+                        endNanos,
+                        revision));
           } else {
             for (int evidence : records) {
               run.getHistory()
-                .append(
-                    new Event.Write(
-                        evidence,
-                        digests.applyAsLong(evidence),
-                        CLIENT_ID,
-                        sequence,
-                        Event.ANY_NODE,
-                        sendNanos,
-                        endNanos,
-                        outcome,
-                        revision));
+                  .append(
+                      new Event.Write(
+                          evidence,
+                          digests.applyAsLong(evidence),
+                          CLIENT_ID,
+                          sequence,
+                          Event.ANY_NODE,
+                          sendNanos,
+                          endNanos,
+                          outcome,
+                          revision));
             }
           }
           if (lastRevision.getAndAccumulate(revision, Math::max) < revision) {

@@ -1,20 +1,15 @@
 package dev.factd.bench.run;
 
 import dev.factd.bench.Batches;
+import dev.factd.bench.Clients;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
-import java.io.IOException;
-import dev.factd.bench.Clients;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
 import dev.factd.client.FactdClient;
-import dev.factd.client.FactdException;
-import dev.factd.client.PermanentException;
-import dev.factd.protocol.Definition;
-import java.util.Arrays;
-import java.util.List;
+import java.io.IOException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -84,7 +79,8 @@ final class GraphLoader {
       run.getParticipants()
           .requestAll(
               Role.LOAD,
-              new Message.DefineFacts(function.getFamily().name(), run.getOptions().omitsInputHints));
+              new Message.DefineFacts(
+                  function.getFamily().name(), run.getOptions().omitsInputHints));
     }
   }
 }

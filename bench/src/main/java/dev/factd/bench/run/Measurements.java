@@ -1,6 +1,5 @@
 package dev.factd.bench.run;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 
 /** What the coordinator observes during the measurement. Any thread may add to it. */
 public final class Measurements {

@@ -1,19 +1,19 @@
 package dev.factd.bench.run;
 
-import java.util.Objects;
-import dev.factd.checker.CheckResult;
-import org.jspecify.annotations.Nullable;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
+import dev.factd.checker.CheckResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's side of one participant's connection. Any thread may send; the connection's

@@ -260,7 +260,8 @@ public final class Participants implements AutoCloseable {
 
   private static CompletableFuture<Long> combineAnswers(List<CompletableFuture<Long>> answers) {
     return answers.stream()
-        .reduce(CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
+        .reduce(
+            CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
   }
 
   private static long sumAnswers(List<CompletableFuture<Long>> answers)

@@ -1,6 +1,5 @@
 package dev.factd.bench.run;
 
-import java.util.function.ToLongFunction;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.factd.bench.graph.Graph;
@@ -22,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

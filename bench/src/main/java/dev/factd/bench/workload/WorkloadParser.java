@@ -1,6 +1,5 @@
 package dev.factd.bench.workload;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -23,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Parses and validates the format of workloads/README.md. */
 public final class WorkloadParser {
@@ -96,7 +96,8 @@ public final class WorkloadParser {
         root.get("lookups").readList(field -> parseLookups(field.requireFields(LOOKUP_FIELDS))),
         root.get("writes").readList(this::parseWrites),
         subscriberCount,
-        root.get("events")
+        root
+            .get("events")
             .readList(field -> parseOccurrences(field, durationSeconds, subscriberCount))
             .stream()
             .flatMap(List::stream)
@@ -244,7 +245,8 @@ public final class WorkloadParser {
     JsonField every = field.get("every_s");
     double interval = every.isPresent() ? every.readPositive() : Double.MAX_VALUE;
     double count = Math.max(1, Math.ceil((runSeconds - firstAt) / interval));
-    every.require(count <= MAX_OCCURRENCE_COUNT, "at most " + MAX_OCCURRENCE_COUNT + " occurrences");
+    every.require(
+        count <= MAX_OCCURRENCE_COUNT, "at most " + MAX_OCCURRENCE_COUNT + " occurrences");
     return IntStream.range(0, (int) count)
         .mapToObj(index -> parseEvent(field, firstAt + index * interval, subscriberCount))
         .toList();
@@ -328,7 +330,8 @@ public final class WorkloadParser {
   }
 
   private static void requireEventFields(JsonField event, String... names) {
-    event.requireFields(ObjectArrays.concat(new String[] {"at_s", "every_s", "type"}, names, String.class));
+    event.requireFields(
+        ObjectArrays.concat(new String[] {"at_s", "every_s", "type"}, names, String.class));
   }
 
   private List<Integer> parseIndexes(JsonField event, String evidence) {

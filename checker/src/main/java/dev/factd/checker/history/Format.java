@@ -3,6 +3,7 @@ package dev.factd.checker.history;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
+
 /**
  * The layout of a history file: a header (magic number, clock id, creation time; 8 bytes each),
  * then blocks (payload length and CRC-32C; 4 bytes each; then the payload). A payload is a sequence

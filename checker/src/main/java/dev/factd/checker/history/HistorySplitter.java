@@ -1,6 +1,5 @@
 package dev.factd.checker.history;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
@@ -56,8 +56,8 @@ public final class HistorySplitter {
   }
 
   /**
-   * Passes whole history files, each with its partition, to {@code sink} on many threads. A record's
-   * writes and final state must be in the same {@code directory}.
+   * Passes whole history files, each with its partition, to {@code sink} on many threads. A
+   * record's writes and final state must be in the same {@code directory}.
    */
   public static void splitHistory(
       Path directory, Partitioning partitioning, ObjIntConsumer<byte[]> sink) throws IOException {

@@ -1,6 +1,5 @@
 package dev.factd.checker.history;
 
-import java.util.List;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import java.util.List;
 
 /**
  * Appends events to a new file in a history directory. Thread-safe; use one for each busy thread to

@@ -1,11 +1,10 @@
 package dev.factd.systemtests.bench;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Resources;
 import dev.factd.cli.Main;
@@ -24,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code factd bench} on real processes. Asserts correctness, and never speed. */
 @Timeout(600)
@@ -65,6 +66,24 @@ class BenchCommandTest {
   }
 
   @Test
+  void repeatedEventsAndTransientFactsRun() throws Exception {
+    ObjectNode workload = (ObjectNode) new JsonMapper().readTree(findAllEventsWorkload().toFile());
+    String events =
+        """
+        [{"at_s": 0, "every_s": 1, "type": "storm", "evidence": "rule", "indexes": [0]},
+         {"at_s": 0, "type": "create_and_delete", "from": "base", "rate_per_s": 20,
+          "lifetime_s": 1, "duration_s": 2}]
+        """;
+    workload.put("duration_s", 3).set("events", new JsonMapper().readTree(events));
+
+    JsonNode report =
+        runSuccessfully(Files.writeString(directory.resolve("workload.json"), workload.toString()));
+
+    assertThat(report.get("storms")).hasSize(3);
+    assertThat(report.get("transient_fact_count").asInt()).isEqualTo(40);
+  }
+
+  @Test
   void peakPhasesReportEveryRate() throws Exception {
     JsonNode report =
         runSuccessfully(findAllEventsWorkload(), "--peak", "--peak-phase=3", "--load-generators=1");
@@ -90,7 +109,13 @@ class BenchCommandTest {
       String endpoints = "--endpoints=" + String.join(",", cluster.getEndpoints());
 
       JsonNode report =
-          runSuccessfully(findAllEventsWorkload(), endpoints, "--listen", address, "--duration=4", "--check-on-workers=" + checksOnWorkers);
+          runSuccessfully(
+              findAllEventsWorkload(),
+              endpoints,
+              "--listen",
+              address,
+              "--duration=4",
+              "--check-on-workers=" + checksOnWorkers);
 
       assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
       assertThat(report.at("/storms/0/recovery_ms").asDouble()).isPositive();
