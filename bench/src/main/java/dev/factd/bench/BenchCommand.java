@@ -1,5 +1,6 @@
 package dev.factd.bench;
 
+import dev.factd.bench.calls.CallsCommand;
 import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
     description = "Run a workload file on real processes, check every answer, and write a report.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    subcommands = ParticipantCommand.class)
+    subcommands = {ParticipantCommand.class, CallsCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
