@@ -85,7 +85,15 @@ public final class Graph implements Oracle {
 
   /** Returns the id of a fact key or an evidence key. */
   public int parseId(String key) {
-    return getFamily(key.substring(0, key.lastIndexOf('/'))).parseId(key);
+    int nameLength = key.lastIndexOf('/');
+    // The last families are usually the largest. A map would need a substring and its hash.
+    for (int index = factFamilies.length - 1; index >= 0; index--) {
+      Family family = factFamilies[index];
+      if (family.name().length() == nameLength && key.startsWith(family.name())) {
+        return family.parseId(key);
+      }
+    }
+    return getFamily(key.substring(0, nameLength)).parseId(key);
   }
 
   /** Returns the digest of a record's value. Generation 0 is the value of the initial load. */

@@ -13,6 +13,8 @@ import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -66,6 +68,7 @@ final class SubscriberHandler implements RoleHandler {
     int subscriber = context.getIndex();
     int[] facts = new int[batch.getNoticesCount()];
     long[] versions = new long[facts.length];
+    List<Event> events = new ArrayList<>(facts.length);
     for (int index = 0; index < facts.length; index++) {
       Notice notice = batch.getNotices(index);
       if (notice.getKey().startsWith(Workload.TRANSIENT_KEY_PREFIX)) {
@@ -76,7 +79,7 @@ final class SubscriberHandler implements RoleHandler {
       long version = notice.getVersion();
       facts[index] = fact;
       versions[index] = version;
-      history.append(
+      events.add(
           new Event.Notice(
               fact,
               subscriber,
@@ -90,9 +93,12 @@ final class SubscriberHandler implements RoleHandler {
                 fact, subscriber, (int) version, notice.getRevision(), coordinatorNanos));
       }
     }
+    history.appendAll(events);
     // Returning acknowledges the batch, so it must survive SIGKILL first.
     history.flush();
-    samples.flush();
+    if (isMeasuring) {
+      samples.flush();
+    }
     if (subscriber == 0 && isMeasuring && settings.isForwardingNotices()) {
       context.connection().offerHint(new Message.KnownNotices(facts, versions));
     }

@@ -4,6 +4,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -18,11 +20,15 @@ public final class HistoryWriter implements AutoCloseable {
   private static final int BLOCK_BYTES = 64 * 1024;
   private static final int MAX_FIXED_FIELD_BYTES = 160;
   private static final int MAX_INPUT_BYTES = 24;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   // Not a FileChannel: interrupting a thread would close it.
   private final OutputStream output;
   private final long baseNanos = System.nanoTime();
-  private ByteBuffer buffer = allocateBlock(BLOCK_BYTES);
+  // Not a ByteBuffer, whose checks for each byte cost more than the encoding.
+  private byte[] block = new byte[BLOCK_BYTES];
+  private int length = Format.BLOCK_HEADER_BYTES;
 
   /**
    * Creates a file with a unique name that starts with {@code name}.
@@ -46,10 +52,10 @@ public final class HistoryWriter implements AutoCloseable {
   public synchronized void append(Event event) {
     int inputCount = event instanceof Event.Attempt attempt ? attempt.inputs().size() : 0;
     int maxBytes = MAX_FIXED_FIELD_BYTES + inputCount * MAX_INPUT_BYTES;
-    if (buffer.remaining() < maxBytes) {
+    if (length + maxBytes > block.length) {
       flush();
-      if (buffer.remaining() < maxBytes) {
-        buffer = allocateBlock(maxBytes);
+      if (length + maxBytes > block.length) {
+        block = new byte[length + maxBytes];
       }
     }
     switch (event) {
@@ -104,16 +110,16 @@ public final class HistoryWriter implements AutoCloseable {
 
   /** Hands the buffered events to the operating system, so that they survive SIGKILL. */
   public synchronized void flush() {
-    if (buffer.position() == Format.BLOCK_HEADER_BYTES) {
+    if (length == Format.BLOCK_HEADER_BYTES) {
       return;
     }
-    Format.putBlockHeader(buffer.array(), 0, buffer.position());
+    Format.putBlockHeader(block, 0, length);
     try {
-      output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
+      output.write(block, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot append to a history file", e);
     }
-    buffer.position(Format.BLOCK_HEADER_BYTES);
+    length = Format.BLOCK_HEADER_BYTES;
   }
 
   @Override
@@ -125,15 +131,9 @@ public final class HistoryWriter implements AutoCloseable {
     }
   }
 
-  private static ByteBuffer allocateBlock(int payloadBytes) {
-    return ByteBuffer.allocate(Format.BLOCK_HEADER_BYTES + payloadBytes)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .position(Format.BLOCK_HEADER_BYTES);
-  }
-
   private void putWrite(Event.Write write) {
     putTag(Format.WRITE, write.evidence());
-    buffer.putLong(write.digest());
+    putDigest(write.digest());
     putNumber(write.client());
     putNumber(write.sequence());
     putNumber(write.node());
@@ -175,7 +175,7 @@ public final class HistoryWriter implements AutoCloseable {
       putNumber(input.isFact() ? ~input.id() : input.id());
       putValue(input.version(), input.digest());
     }
-    buffer.putLong(attempt.digest());
+    putDigest(attempt.digest());
     putInterval(attempt.sendNanos(), attempt.endNanos());
     putEnum(attempt.outcome());
     putNumber(attempt.version());
@@ -183,7 +183,7 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   private void putTag(byte tag, int id) {
-    buffer.put(tag);
+    block[length++] = tag;
     putNumber(id);
   }
 
@@ -194,7 +194,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void putValue(long version, long digest) {
     putNumber(version);
-    buffer.putLong(digest);
+    putDigest(digest);
   }
 
   private void putInterval(long startNanos, long endNanos) {
@@ -206,11 +206,18 @@ public final class HistoryWriter implements AutoCloseable {
     putNumber(nanos - baseNanos);
   }
 
+  private void putDigest(long digest) {
+    LONGS.set(block, length, digest);
+    length += Long.BYTES;
+  }
+
   private void putNumber(long value) {
+    int offset = length;
     long bits = (value << 1) ^ (value >> 63);
     for (; (bits & ~0x7FL) != 0; bits >>>= 7) {
-      buffer.put((byte) (bits | 0x80));
+      block[offset++] = (byte) (bits | 0x80);
     }
-    buffer.put((byte) bits);
+    block[offset] = (byte) bits;
+    length = offset + 1;
   }
 }
