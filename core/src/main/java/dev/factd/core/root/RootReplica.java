@@ -12,7 +12,6 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.RootSnapshotHeader;
@@ -32,7 +31,10 @@ import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A node's replica of the root group, with its feed and its barrier. Runs on the node loop. */
+/**
+ * A node's replica of the root group. It connects the log to the feed, the barrier and the node's
+ * writes. Runs on the node loop.
+ */
 public final class RootReplica implements StateMachine {
   public static final long NO_TERM = 0;
 
@@ -45,6 +47,7 @@ public final class RootReplica implements StateMachine {
   private final SyncExchange exchange;
   private final Barrier barrier;
   private final PendingWrites pendingWrites;
+  private final LeaderTicker leaderTicker;
   private @Nullable ConsensusGroup group;
   private @Nullable RootLeader leader;
   private ClusterLayout initialLayout = ClusterLayout.getDefaultInstance();
@@ -54,7 +57,6 @@ public final class RootReplica implements StateMachine {
   private long appliedIndex;
   private boolean isCaughtUp;
   private boolean isAdvanceQueued;
-  private long droppingThrough;
 
   /**
    * Creates the replica without opening it.
@@ -79,6 +81,7 @@ public final class RootReplica implements StateMachine {
     this.exchange =
         new SyncExchange(nodeId, incarnation, barrierMode, loop, this, feed, sender, votingTerms);
     this.barrier = exchange.barrier;
+    this.leaderTicker = new LeaderTicker(directory, sender);
     this.pendingWrites = new PendingWrites(loop, this::sendWrites);
     directory.addListener(
         groupId -> {
@@ -246,30 +249,9 @@ public final class RootReplica implements StateMachine {
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
-    RootLeader current = leader;
-    if (current == null) {
-      return;
+    if (leader != null) {
+      leaderTicker.tick(leader, getLayout());
     }
-    PublicationSchedule schedule = current.coalescer.tick();
-    if (schedule.getRemainingNanosCount() > 0) {
-      PeerMessage message = PeerMessage.newBuilder().setPublicationSchedule(schedule).build();
-      getLayout().getNodesList().forEach(node -> sender.accept(node.getId(), message));
-    }
-    long sweptRevision = findSweptRevision();
-    if (sweptRevision > droppingThrough) {
-      droppingThrough = sweptRevision;
-      current.appendEntry(RootEntry.newBuilder().setDropTombstonesThrough(sweptRevision).build());
-    }
-  }
-
-  /** Returns the revision through which every shard has logged a sweep. */
-  private long findSweptRevision() {
-    long revision = Long.MAX_VALUE;
-    for (int shard = 0; shard < getLayout().getShardsCount(); shard++) {
-      Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
-      revision = Math.min(revision, leadership == null ? 0 : leadership.getSweptRevision());
-    }
-    return revision;
   }
 
   public void fillStatus(NodeStatus.Builder status) {
@@ -326,7 +308,7 @@ public final class RootReplica implements StateMachine {
   public void onLeaderStart(long term) {
     leader = new RootLeader(term, Objects.requireNonNull(group), loop, state, barrier.getPacing());
     leaderStartRevision = feed.getReceivedRevision();
-    droppingThrough = state.table.getDroppedThrough();
+    leaderTicker.startTerm(state.table.getDroppedThrough());
     if (state.layout.getGeneration() == 0) {
       leader.appendEntry(RootEntry.newBuilder().setLayout(initialLayout).build());
     }

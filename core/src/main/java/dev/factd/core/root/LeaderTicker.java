@@ -1,0 +1,51 @@
+package dev.factd.core.root;
+
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RootEntry;
+import java.util.function.BiConsumer;
+
+/**
+ * The root leader's periodic tasks: it publishes held writes, announces their schedule and drops
+ * swept tombstones. Runs on the node loop.
+ */
+final class LeaderTicker {
+  private final LeaderDirectory directory;
+  private final BiConsumer<Integer, PeerMessage> sender;
+  private long droppingThrough;
+
+  LeaderTicker(LeaderDirectory directory, BiConsumer<Integer, PeerMessage> sender) {
+    this.directory = directory;
+    this.sender = sender;
+  }
+
+  /** An entry of an earlier term that drops later tombstones may have been lost. */
+  void startTerm(long droppedThrough) {
+    droppingThrough = droppedThrough;
+  }
+
+  void tick(RootLeader leader, ClusterLayout layout) {
+    PublicationSchedule schedule = leader.coalescer.tick();
+    if (schedule.getRemainingNanosCount() > 0) {
+      PeerMessage message = PeerMessage.newBuilder().setPublicationSchedule(schedule).build();
+      layout.getNodesList().forEach(node -> sender.accept(node.getId(), message));
+    }
+    long sweptRevision = findSweptRevision(layout.getShardsCount());
+    if (sweptRevision > droppingThrough) {
+      droppingThrough = sweptRevision;
+      leader.appendEntry(RootEntry.newBuilder().setDropTombstonesThrough(sweptRevision).build());
+    }
+  }
+
+  /** Returns the revision through which every shard has logged a sweep. */
+  private long findSweptRevision(int shardCount) {
+    long revision = Long.MAX_VALUE;
+    for (int shard = 0; shard < shardCount; shard++) {
+      Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
+      revision = Math.min(revision, leadership == null ? 0 : leadership.getSweptRevision());
+    }
+    return revision;
+  }
+}
