@@ -82,7 +82,7 @@ public final class Closure {
   }
 
   /** Starts to load the table's versions of the first entries into the cache. */
-  public void prefetchVersions(EvidenceTable evidence) {
+  void prefetchVersions(EvidenceTable evidence) {
     for (int index = 0; index < Math.min(entryCount, 64); index++) {
       evidence.prefetchVersion(getHash(index));
     }
@@ -108,13 +108,13 @@ public final class Closure {
     return 0;
   }
 
-  /** Whether the entry for {@code hash} exists and has no newer version. */
-  public boolean isEntryCurrent(long hash, EvidenceTable evidence) {
+  /** Whether there is an entry for {@code hash}, and the table has a newer version. */
+  public boolean hasChangedEntry(long hash, EvidenceTable evidence) {
     int index = findEntry(hash);
     ByteReader versions = readVersions();
     for (int skipped = 0; skipped < index; skipped++) {
       versions.readVarint();
     }
-    return index >= 0 && evidence.getVersion(hash) <= decodeVersion(versions.readVarint());
+    return index >= 0 && evidence.getVersion(hash) > decodeVersion(versions.readVarint());
   }
 }

@@ -1,5 +1,6 @@
 package dev.factd.core.fact;
 
+import java.util.List;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
@@ -84,12 +85,22 @@ public final class FactStore {
         : null;
   }
 
+  /** Starts to load what {@link #isCurrent} reads for these records into the cache. */
+  public void prefetchVersions(List<FactRecord> records) {
+    records.forEach(record -> record.getListedClosure().prefetchVersions(evidence));
+  }
+
   /** Only for a record that reflects every sweep whose tombstones are dropped. */
   public boolean isCurrent(FactRecord record) {
     return record.isCommitted()
         && !record.hasStaleMark()
         && record.findChangedEntry(evidence) == 0
         && segments.areSegmentsCurrent(record.getListedClosure());
+  }
+
+  /** Like {@link #isCurrent(FactRecord)}, and faster if the key {@code suspectHash} has changed. */
+  public boolean isCurrent(FactRecord record, long suspectHash) {
+    return !record.getListedClosure().hasChangedEntry(suspectHash, evidence) && isCurrent(record);
   }
 
   boolean advanceOrdinal(long term, long ordinal) {

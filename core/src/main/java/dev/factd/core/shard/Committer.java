@@ -49,7 +49,6 @@ final class Committer {
   void receiveResults(WorkerSession session, ResultBatch batch) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
-    prefetchVersions(batch);
     for (Result result : batch.getResultsList()) {
       long now = leader.loop.getNanoTime();
       ActiveLease lease = leader.leases.findLive(batch.getTerm(), result.getCounter(), now);
@@ -78,16 +77,6 @@ final class Committer {
                 OUTCOME_DELAY_FACTOR
                     * Math.max(MIN_DELAY_UNIT_NANOS, leader.getFlushIntervalNanos())),
         () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
-  }
-
-  /** A new closure mostly has the keys of the stored one. */
-  private void prefetchVersions(ResultBatch batch) {
-    for (Result result : batch.getResultsList()) {
-      FactRecord record = leader.leases.findRecord(result.getCounter());
-      if (record != null) {
-        record.getListedClosure().prefetchVersions(leader.evidence);
-      }
-    }
   }
 
   private static boolean isCommit(Result result) {
@@ -168,7 +157,7 @@ final class Committer {
     task.function.recordComputeTime(computeNanos);
     FactRecord stored =
         task.record != null ? task.record : Objects.requireNonNull(leader.log.getLatest(task.hash));
-    if (leader.store.isCurrent(stored)) {
+    if (leader.store.isCurrent(stored, task.lane.cause)) {
       leader.leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
       leader.tasks.remove(task);
       return Outcome.OUTCOME_FACT_CURRENT;
@@ -213,7 +202,7 @@ final class Committer {
     boolean isWide = builder.getSize() > MAX_INLINE_CLOSURE_SIZE;
     byte[] encoding = builder.takeBytes();
     Closure closure = new Closure(encoding, 0);
-    if (!leader.store.getSegments().isCurrent(closure)) {
+    if (!leader.store.getSegments().isCurrent(closure, computation.changeCount())) {
       long changedKey = closure.findChangedEntry(leader.evidence);
       leader.queue.linkLanes(changedKey == 0 ? Lane.UNKNOWN_CAUSE : changedKey, task.lane);
       return false;

@@ -12,12 +12,14 @@ import java.util.List;
  *
  * @param keyRevision the version of the fact's own key in the evidence table
  * @param functionRevision the version of the function's name in the evidence table
+ * @param changeCount the evidence table's change count before any of the versions was checked
  */
 record Computation(
     long factHash,
     long keyRevision,
     long functionHash,
     long functionRevision,
+    long changeCount,
     List<ResolvedInput> inputs) {
 
   /** Leaves out the inputs at {@code unreadIndexes}. Indexes out of range are ignored. */
@@ -33,7 +35,7 @@ record Computation(
         read.add(inputs.get(index));
       }
     }
-    return new Computation(factHash, keyRevision, functionHash, functionRevision, read);
+    return new Computation(factHash, keyRevision, functionHash, functionRevision, changeCount, read);
   }
 
   void addOwnEntries(ClosureBuilder closure) {

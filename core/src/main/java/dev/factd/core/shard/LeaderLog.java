@@ -64,10 +64,7 @@ final class LeaderLog {
     return pending != null ? pending.record() : leader.store.get(hash);
   }
 
-  /**
-   * Like {@link #getLatest} for each hash, with overlapping cache misses, and ready for a check of
-   * the closures. Absent facts are left out.
-   */
+  /** Like {@link #getLatest} for each hash, with overlapping cache misses. Omits absent facts. */
   List<FactRecord> getAllLatest(LongList hashes) {
     leader.store.getTable().prefetchAll(hashes);
     List<FactRecord> records = new ArrayList<>(hashes.size());
@@ -76,9 +73,6 @@ final class LeaderLog {
       if (record != null) {
         records.add(record);
       }
-    }
-    for (FactRecord record : records) {
-      record.getListedClosure().prefetchVersions(leader.evidence);
     }
     return records;
   }

@@ -61,11 +61,6 @@ final class LeaseTable {
     return lease;
   }
 
-  @Nullable FactRecord findRecord(long counter) {
-    ActiveLease lease = leases.get(counter);
-    return lease == null ? null : lease.task.record;
-  }
-
   /** Returns why a lease ended without a commit, if that is still known. */
   @Nullable Outcome findEndCause(long term, long counter) {
     return term == leader.term ? endedLeases.get(counter) : null;

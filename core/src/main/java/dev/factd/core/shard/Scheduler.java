@@ -82,6 +82,7 @@ final class Scheduler {
   }
 
   private void startTask(Task task, long now) {
+    long changeCount = leader.evidence.getChangeCount();
     // Read before the definition, so that a redefinition in between makes the result stale.
     long absentVersion = leader.evidence.getAbsentVersion();
     long keyRevision = Math.max(absentVersion, leader.evidence.getVersion(task.hash));
@@ -100,7 +101,7 @@ final class Scheduler {
       loadRecords(task);
     }
     FactRecord record = task.record;
-    if (record == null || leader.store.isCurrent(record)) {
+    if (record == null || leader.store.isCurrent(record, task.lane.cause)) {
       leader.tasks.remove(task);
       return;
     }
@@ -117,7 +118,7 @@ final class Scheduler {
       return;
     }
     Computation computation =
-        new Computation(task.hash, keyRevision, function.hash, function.revision, inputs);
+        new Computation(task.hash, keyRevision, function.hash, function.revision, changeCount, inputs);
     task.watches = null;
     if (task.hints == null && isUnchanged(record, hints, computation)) {
       leader.commits.recommit(task, record, computation);
@@ -150,6 +151,8 @@ final class Scheduler {
         member.record = records.get(next++);
       }
     }
+    // The closures of the inputs have the same keys.
+    leader.store.prefetchVersions(records);
     leader.inputs.prefetchInputs(records);
   }
 
@@ -215,7 +218,7 @@ final class Scheduler {
       }
     }
     Closure closure = leader.expandClosure(record);
-    return closure.isEntryCurrent(computation.factHash(), leader.evidence)
-        && closure.isEntryCurrent(computation.functionHash(), leader.evidence);
+    return !closure.hasChangedEntry(computation.factHash(), leader.evidence)
+        && !closure.hasChangedEntry(computation.functionHash(), leader.evidence);
   }
 }

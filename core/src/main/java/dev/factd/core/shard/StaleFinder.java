@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import java.util.List;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ReadBatch;
@@ -218,7 +219,9 @@ final class StaleFinder {
       }
       case FACTS -> {
         scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE, page);
-        leader.log.getAllLatest(page).forEach(this::scanFact);
+        List<FactRecord> records = leader.log.getAllLatest(page);
+        leader.store.prefetchVersions(records);
+        records.forEach(this::scanFact);
       }
       case DONE -> throw new IllegalStateException("no scan is running");
     }

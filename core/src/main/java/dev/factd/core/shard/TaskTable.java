@@ -48,7 +48,7 @@ final class TaskTable {
       recheckTask(task, cause);
       return task;
     }
-    return leader.store.isCurrent(record) ? null : createTask(hash, record, cause);
+    return leader.store.isCurrent(record, cause) ? null : createTask(hash, record, cause);
   }
 
   private void recheckTask(Task task, long cause) {
