@@ -1,6 +1,5 @@
 package dev.factd.core.fact;
 
-import java.util.List;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard replica. The shard loop writes; any thread may read facts. */

@@ -68,7 +68,9 @@ public final class SegmentStore {
     return closure.findChangedEntry(evidence) == 0 && areSegmentsCurrent(closure);
   }
 
-  /** Like {@link #isCurrent(Closure)}, for entries that were current at an evidence change count. */
+  /**
+   * Like {@link #isCurrent(Closure)}, for entries that were current at an evidence change count.
+   */
   public boolean isCurrent(Closure closure, long checkedCount) {
     return !hasChanged(closure, checkedCount, evidence.getChangeCount())
         && areSegmentsCurrent(closure);

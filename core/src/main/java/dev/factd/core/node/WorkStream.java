@@ -17,6 +17,7 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
@@ -86,15 +87,18 @@ final class WorkStream implements Session<WorkRequest> {
     }
     long amount = byteCount + 128;
     admission.acquire(amount);
+    Consumer<Boolean> onDone =
+        isJudged -> {
+          admission.release(amount);
+          if (!isJudged) {
+            refuseResults(batch);
+          }
+        };
     replica.runAsConfirmedLeader(
-        leader -> {
-          admission.release(amount);
-          leader.receiveResults(worker, batch);
-        },
+        leader -> leader.receiveResults(worker, batch, onDone),
         _ -> {
-          admission.release(amount);
           replica.runAsLeader(leader -> leader.discardResults(batch));
-          refuseResults(batch);
+          onDone.accept(false);
         });
   }
 

@@ -35,7 +35,8 @@ record Computation(
         read.add(inputs.get(index));
       }
     }
-    return new Computation(factHash, keyRevision, functionHash, functionRevision, changeCount, read);
+    return new Computation(
+        factHash, keyRevision, functionHash, functionRevision, changeCount, read);
   }
 
   void addOwnEntries(ClosureBuilder closure) {

@@ -61,6 +61,11 @@ final class LeaseTable {
     return lease;
   }
 
+  boolean isAwaited(long counter) {
+    ActiveLease lease = leases.get(counter);
+    return lease != null && lease.task.priority == Task.AWAITED;
+  }
+
   /** Returns why a lease ended without a commit, if that is still known. */
   @Nullable Outcome findEndCause(long term, long counter) {
     return term == leader.term ? endedLeases.get(counter) : null;

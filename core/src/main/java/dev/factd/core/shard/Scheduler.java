@@ -118,7 +118,8 @@ final class Scheduler {
       return;
     }
     Computation computation =
-        new Computation(task.hash, keyRevision, function.hash, function.revision, changeCount, inputs);
+        new Computation(
+            task.hash, keyRevision, function.hash, function.revision, changeCount, inputs);
     task.watches = null;
     if (task.hints == null && isUnchanged(record, hints, computation)) {
       leader.commits.recommit(task, record, computation);

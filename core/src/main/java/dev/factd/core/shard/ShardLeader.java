@@ -76,6 +76,7 @@ public final class ShardLeader {
   final LeaderLookups lookups;
   final NoticeDelivery delivery;
   private final FactInspector inspector;
+  private final ResultQueue results;
   private final Sweeper sweeper;
   private final CallHistory calls;
   private final SubscriptionRequests subscriptions;
@@ -108,6 +109,7 @@ public final class ShardLeader {
     lookups = new LeaderLookups(this);
     delivery = new NoticeDelivery(this);
     inspector = new FactInspector(this);
+    results = new ResultQueue(this);
     sweeper = new Sweeper(this);
     calls = new CallHistory(this);
     subscriptions = new SubscriptionRequests(this);
@@ -130,6 +132,7 @@ public final class ShardLeader {
   void stop() {
     isStopped = true;
     log.stop();
+    results.stop();
     lookups.stop();
     leases.copyAll().forEach(lease -> reads.abortRead(lease, Outcome.OUTCOME_NOT_LEADER));
     store.getSegments().clearPending();
@@ -236,10 +239,12 @@ public final class ShardLeader {
     workers.onCapacityChange(session);
   }
 
-  /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
-  public void receiveResults(WorkerSession session, ResultBatch batch) {
-    commits.receiveResults(session, batch);
-    scheduler.grantLeases();
+  /**
+   * Call through {@link ShardReplica#runAsConfirmedLeader}. {@code onDone} gets false if the term
+   * ended before the batch was judged.
+   */
+  public void receiveResults(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {
+    results.addBatch(session, batch, onDone);
   }
 
   /** Ends the leases of results that no barrier admitted, since their worker is done with them. */

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
  */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ServerOptions {
-  private static final int DEFAULT_SHARDS_PER_NODE = 2;
+  private static final int DEFAULT_SHARDS_PER_NODE = 4;
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
   private static final int MIN_SNAPSHOT_BYTES = 1024;
