@@ -47,7 +47,7 @@ public final class Batches implements AutoCloseable {
     executor = Executors.newFixedThreadPool(threadCount);
     clients =
         IntStream.range(0, Math.ceilDiv(threadCount, THREADS_PER_CLIENT))
-            .mapToObj(_ -> FactdClient.connect(options))
+            .mapToObj(_ -> FactdClient.connect(options.withTimeout(Clients.BULK_TIMEOUT)))
             .toList();
   }
 

@@ -11,6 +11,9 @@ public final class Clients {
   /** The timeout of a request, and so the latency with which a refused request is counted. */
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The timeout of a request of the load or of the final read, which are not timed one by one. */
+  public static final Duration BULK_TIMEOUT = Duration.ofMinutes(1);
+
   /** Open-loop traffic accumulates while the cluster is unavailable. */
   private static final int MAX_PENDING_COUNT = 2_000_000;
 

@@ -43,6 +43,7 @@ final class ClusterMonitor implements AutoCloseable {
   ClusterProgress waitUntil(String phase, Predicate<ClusterProgress> condition)
       throws InterruptedException, TimeoutException {
     String lastCounts = "";
+    long maxItemCount = 0;
     long lastChangeNanos = System.nanoTime();
     while (true) {
       ClusterProgress progress = fetchProgress();
@@ -50,7 +51,10 @@ final class ClusterMonitor implements AutoCloseable {
         return progress;
       }
       String counts = progress.formatCounts();
-      if (progress.hasAllLeaders() && !counts.equals(lastCounts)) {
+      // In a large, busy cluster, some node misses nearly every poll.
+      long itemCount = progress.getEvidenceCount() + progress.sumFacts() + progress.sumCommits();
+      if (itemCount > maxItemCount || (progress.hasAllLeaders() && !counts.equals(lastCounts))) {
+        maxItemCount = Math.max(maxItemCount, itemCount);
         lastCounts = counts;
         lastChangeNanos = System.nanoTime();
       } else if (System.nanoTime() - lastChangeNanos > PROGRESS_TIMEOUT.toNanos()) {

@@ -48,6 +48,10 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
         + leaders.stream().mapToLong(shard -> shard.getReplica().getTerm()).sum();
   }
 
+  long getEvidenceCount() {
+    return nodes.stream().mapToLong(NodeStatus::getEvidenceCount).max().orElse(0);
+  }
+
   long sumFacts() {
     return leaders.stream().mapToLong(ShardStatus::getFactCount).sum();
   }
@@ -77,7 +81,7 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   String formatCounts() {
     return "%,d records, %,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders"
         .formatted(
-            nodes.stream().mapToLong(NodeStatus::getEvidenceCount).max().orElse(0),
+            getEvidenceCount(),
             sumFacts(),
             sumStaleFacts(),
             sumCommits(),

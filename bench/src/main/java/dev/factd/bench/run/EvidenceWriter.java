@@ -1,6 +1,7 @@
 package dev.factd.bench.run;
 
 import com.google.common.base.Throwables;
+import dev.factd.bench.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
@@ -30,6 +31,8 @@ public final class EvidenceWriter implements AutoCloseable {
   private final Run run;
   private final Graph graph;
   private final FactdClient client;
+  // The same client, with a longer timeout.
+  private final FactdClient loadClient;
   private final AtomicLong lastGeneration = new AtomicLong();
   private final AtomicLong lastRevision = new AtomicLong();
   private final AtomicLong pendingCount = new AtomicLong();
@@ -40,6 +43,7 @@ public final class EvidenceWriter implements AutoCloseable {
     this.run = run;
     graph = run.getGraph();
     client = FactdClient.connect(run.createClientOptions());
+    loadClient = client.withTimeout(Clients.BULK_TIMEOUT);
   }
 
   /** Gives the records new values in one write, and adds it to the run's measurements. */
@@ -126,7 +130,7 @@ public final class EvidenceWriter implements AutoCloseable {
     // The history's sequence must be the order of the SDK calls.
     synchronized (this) {
       sequence = ++lastSequence;
-      call = client.async().write(request);
+      call = (generation == LOAD_GENERATION ? loadClient : client).async().write(request);
     }
     return call.handle(
         (response, failure) -> {

@@ -26,7 +26,7 @@ final class GraphLoader {
 
   /** Refuses a cluster that holds data, which the run would overwrite and could not check. */
   void requireEmptyCluster(ClusterProgress progress) {
-    long recordCount = progress.nodes().getFirst().getEvidenceCount();
+    long recordCount = progress.getEvidenceCount();
     if (progress.sumFacts() > 0 || recordCount > 0) {
       throw new IllegalArgumentException(
           "The cluster must be empty, but holds %d facts and %d evidence records"
