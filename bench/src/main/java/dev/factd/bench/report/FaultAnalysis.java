@@ -51,7 +51,7 @@ final class FaultAnalysis {
         .forEach(
             lookup ->
                 findGap(gaps, lookup.process(), lookup.fact())
-                    .addRequest(lookup.scheduledNanos(), lookup.endNanos(), !lookup.isRefused()));
+                    .addRequest(lookup.scheduledNanos(), lookup.endNanos(), lookup.isValid()));
     return computeMaxMillis(gaps);
   }
 
