@@ -31,9 +31,12 @@ public final class GrpcServer implements Closeable {
 
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 30;
 
+  /** Lookups run on these threads, so they bound the peak rate. See journal/lookup-path.md. */
+  private static final int MAX_IO_THREAD_COUNT = 16;
+
   private final EventLoopGroup ioLoops =
       new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREAD_COUNT),
           new DefaultThreadFactory("client-io"),
           NioIoHandler.newFactory());
   private final InetSocketAddress address;
