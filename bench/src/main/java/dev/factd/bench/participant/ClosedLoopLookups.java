@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * lookup, on the SDK's I/O thread.
  */
 final class ClosedLoopLookups implements LookupClient.Listener {
-  private static final int OUTSTANDING_COUNT = 2048;
+  private static final int OUTSTANDING_COUNT = 768;
 
   /** A refusal may be synchronous, so an immediate retry could recurse without bound. */
   private static final Executor RETRY_EXECUTOR =

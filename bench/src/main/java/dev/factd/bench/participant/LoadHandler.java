@@ -20,7 +20,7 @@ import java.util.function.LongToIntFunction;
 
 /** A load generator process. The request thread sends, and the SDK's I/O threads record. */
 final class LoadHandler implements RoleHandler {
-  private static final int CLOSED_LOOP_CLIENT_COUNT = 3;
+  private static final int CLOSED_LOOP_CLIENT_COUNT = 8;
   private static final Workload.Selector CLOSED_LOOP_SELECTOR =
       new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
 
