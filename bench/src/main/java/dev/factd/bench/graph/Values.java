@@ -1,5 +1,9 @@
 package dev.factd.bench.graph;
 
+import java.util.Arrays;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 
@@ -8,6 +12,9 @@ import com.google.protobuf.UnsafeByteOperations;
  * padding derived from it, so equal digests imply equal values.
  */
 final class Values {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Values() {}
 
   /** Truncates a hash to the digest of a value with {@code byteCount} bytes. */
@@ -17,22 +24,25 @@ final class Values {
 
   static ByteString encodeValue(long digest, int byteCount) {
     byte[] bytes = new byte[byteCount];
-    long word = digest;
-    for (int index = 0; index < byteCount; index++) {
-      if (index > 0 && index % Long.BYTES == 0) {
-        word = Hashes.combine(digest, index);
-      }
-      bytes[index] = (byte) (word >>> (Byte.SIZE * index));
+    int index = 0;
+    for (; index + Long.BYTES <= byteCount; index += Long.BYTES) {
+      WORDS.set(bytes, index, computeWord(digest, index));
+    }
+    for (long word = computeWord(digest, index); index < byteCount; word >>>= Byte.SIZE) {
+      bytes[index++] = (byte) word;
     }
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  private static long computeWord(long digest, int offset) {
+    return offset == 0 ? digest : Hashes.combine(digest, offset);
+  }
+
   /** Returns an unrelated hash if the length or the padding of {@code value} is wrong. */
   static long decodeDigest(ByteString value, int byteCount) {
-    long digest = 0;
-    for (int index = 0; index < Math.min(value.size(), Long.BYTES); index++) {
-      digest |= Byte.toUnsignedLong(value.byteAt(index)) << (Byte.SIZE * index);
-    }
+    byte[] bytes = value.toByteArray();
+    long digest =
+        (long) WORDS.get(bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes, 0);
     return value.equals(encodeValue(digest, byteCount))
         ? digest
         : Hashes.combine(digest, value.hashCode());
