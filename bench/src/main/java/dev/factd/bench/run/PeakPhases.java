@@ -132,6 +132,7 @@ final class PeakPhases {
   private void putRates(String name, long count, double seconds, double cpuSeconds) {
     results.put(name + "_per_s", Figures.divideCount(count, seconds));
     results.put(name + "_per_server_cpu_s", Figures.divideCount(count, cpuSeconds));
-    run.printProgress("peak %s: %,.0f/s on %.1f server cores", name, count / seconds, cpuSeconds / seconds);
+    run.printProgress(
+        "peak %s: %,.0f/s on %.1f server cores", name, count / seconds, cpuSeconds / seconds);
   }
 }

@@ -79,10 +79,13 @@ public final class FactStore {
   public @Nullable FactRecord findCurrent(long hash, byte[] key) {
     long swept = sweptRevision;
     FactRecord record = find(hash, key);
+    return record != null && isCurrentCopy(record, swept) ? record : null;
+  }
+
+  /** {@code swept} is the swept revision from before {@code record} was read. */
+  boolean isCurrentCopy(FactRecord record, long swept) {
     // A replica that lacks a sweep cannot tell which facts the dropped tombstones made stale.
-    return record != null && isCurrent(record) && swept >= evidence.getDroppedThrough()
-        ? record
-        : null;
+    return isCurrent(record) && swept >= evidence.getDroppedThrough();
   }
 
   /** Starts to load what {@link #isCurrent} reads for these records into the cache. */

@@ -1,12 +1,11 @@
 package dev.factd.core.node;
 
+import com.google.protobuf.ByteString;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.CurrentCopyReader;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.shard.ShardHost;
-import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ForwardedLookup;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -15,11 +14,9 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
-import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -60,11 +57,11 @@ final class LookupHandler {
       refuseAll.accept(e);
       return;
     }
-    long waitEndNanos = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+    Lookup lookup = new Lookup(request, sink);
     Runnable read =
         () -> {
           barrierAdmission.release(count + 1);
-          readLocalCopies(request, waitEndNanos, sink);
+          lookup.answerKeys();
         };
     if (host.getBarrier().isTableCurrent()) {
       executor.execute(read);
@@ -79,66 +76,80 @@ final class LookupHandler {
             });
   }
 
-  private void readLocalCopies(
-      LookupRequest request, long waitEndNanos, Consumer<LookupResponse> sink) {
-    LookupResponse.Builder response = LookupResponse.newBuilder();
-    Int2ObjectMap<Forward> forwards = new Int2ObjectArrayMap<>(0);
-    int shardCount = host.getShardCount();
-    int count = request.getKeysCount();
-    byte[][] keys = new byte[count][];
-    long[] hashes = new long[count];
-    int[] shards = new int[count];
-    ReadBatch batch = new ReadBatch(count);
-    int byteCount = 0;
-    for (int index = 0, prepared = 0; index < count; index++) {
-      if (index == prepared) {
-        for (; prepared < count && !batch.isFull(); prepared++) {
-          keys[prepared] = request.getKeys(prepared).getBytes(StandardCharsets.UTF_8);
-          hashes[prepared] = KeyHash.of(KeyHash.FACT, keys[prepared]);
-          shards[prepared] = Slots.getShard(keys[prepared], shardCount);
-          batch.add(host.getLocalStore(shards[prepared]), hashes[prepared]);
-        }
-        batch.prefetch();
+  /** One request. One thread at a time uses an instance. */
+  private final class Lookup {
+    private final LookupRequest request;
+    private final Consumer<LookupResponse> sink;
+    private final long waitEndNanos;
+    private final Int2ObjectMap<Forward> forwards = new Int2ObjectArrayMap<>(0);
+    private final LookupResponse.Builder response = LookupResponse.newBuilder();
+    private int valueByteCount;
+
+    Lookup(LookupRequest request, Consumer<LookupResponse> sink) {
+      this.request = request;
+      this.sink = sink;
+      waitEndNanos = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+    }
+
+    /** Call only after a barrier. */
+    void answerKeys() {
+      readCopies(
+          (index, shard, record) -> {
+            if (record == null) {
+              addForwardedKey(index, shard);
+            } else {
+              addValidResult(index, record);
+            }
+          });
+    }
+
+    private void readCopies(CurrentCopyReader.Visitor visitor) {
+      new CurrentCopyReader(
+              host.getEvidence(), host.getShardCount(), host::getLocalStore, request.getKeysList())
+          .readCopies(visitor);
+      long timeoutNanos =
+          ShardCalls.TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
+      for (Int2ObjectMap.Entry<Forward> forward : forwards.int2ObjectEntrySet()) {
+        calls.startCall(forward.getIntKey(), timeoutNanos, forward.getValue());
       }
+      forwards.clear();
+      sendResults();
+    }
+
+    private void addValidResult(int index, FactRecord record) {
+      ByteString value = record.getValue();
+      response.addResults(
+          LookupResult.newBuilder()
+              .setId(request.getFirstId() + index)
+              .setStatus(FactStatus.FACT_STATUS_VALID)
+              .setVersion(record.getVersion())
+              .setValue(value));
+      valueByteCount += value.size();
+      if (valueByteCount > MAX_RESPONSE_BYTES) {
+        sendResults();
+      }
+    }
+
+    private void addForwardedKey(int index, int shard) {
       long id = request.getFirstId() + index;
-      int shard = shards[index];
-      FactStore store = host.getLocalStore(shard);
-      FactRecord record = store == null ? null : store.findCurrent(hashes[index], keys[index]);
-      if (record != null) {
-        LookupResult result =
-            LookupResult.newBuilder()
-                .setId(id)
-                .setStatus(FactStatus.FACT_STATUS_VALID)
-                .setVersion(record.getVersion())
-                .setValue(record.getValue())
-                .build();
-        response.addResults(result);
-        byteCount += result.getValue().size();
-      } else {
-        try {
-          Requests.checkKey("key", request.getKeys(index));
-          forwardAdmission.acquire(1);
-          forwards
-              .computeIfAbsent(shard, _ -> new Forward(request, waitEndNanos, sink))
-              .keys
-              .put(id, request.getKeys(index));
-        } catch (RequestException e) {
-          response.addResults(createRefusal(id, e));
-        }
+      try {
+        Requests.checkKey("key", request.getKeys(index));
+        forwardAdmission.acquire(1);
+        forwards
+            .computeIfAbsent(shard, _ -> new Forward(request, waitEndNanos, sink))
+            .keys
+            .put(id, request.getKeys(index));
+      } catch (RequestException e) {
+        response.addResults(createRefusal(id, e));
       }
-      if (byteCount > MAX_RESPONSE_BYTES) {
+    }
+
+    private void sendResults() {
+      if (response.getResultsCount() > 0) {
         sink.accept(response.build());
         response.clear();
-        byteCount = 0;
+        valueByteCount = 0;
       }
-    }
-    long timeoutNanos =
-        ShardCalls.TIMEOUT_NANOS + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
-    for (Int2ObjectMap.Entry<Forward> forward : forwards.int2ObjectEntrySet()) {
-      calls.startCall(forward.getIntKey(), timeoutNanos, forward.getValue());
-    }
-    if (response.getResultsCount() > 0) {
-      sink.accept(response.build());
     }
   }
 

@@ -1,0 +1,120 @@
+package dev.factd.core.fact;
+
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.Slots;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does {@link FactStore#findCurrent} for a list of keys. Each stage runs for a chunk of keys, so
+ * that the cache misses of slots, records and evidence versions overlap. One thread uses an
+ * instance.
+ */
+public final class CurrentCopyReader {
+  /** Receives the keys in order. */
+  public interface Visitor {
+    /** {@code record} is null if this node has no current copy. */
+    void visitKey(int index, int shard, @Nullable FactRecord record);
+  }
+
+  private static final int MAX_PREFETCHED_ENTRY_COUNT = 8;
+
+  private final EvidenceTable evidence;
+  private final int shardCount;
+  private final IntFunction<@Nullable FactStore> storeFinder;
+  private final List<String> keys;
+  private final ReadBatch batch;
+
+  // By index in the chunk.
+  private final byte[][] encodedKeys;
+  private final long[] hashes;
+  private final int[] shards;
+  private final @Nullable FactStore[] stores;
+  private final long[] sweptRevisions;
+  private final @Nullable FactRecord[] records;
+
+  private final long[] entryHashes;
+
+  /** {@code storeFinder} returns the local store of a shard, or null. */
+  public CurrentCopyReader(
+      EvidenceTable evidence,
+      int shardCount,
+      IntFunction<@Nullable FactStore> storeFinder,
+      List<String> keys) {
+    this.evidence = evidence;
+    this.shardCount = shardCount;
+    this.storeFinder = storeFinder;
+    this.keys = keys;
+    int chunkSize = Math.min(keys.size(), ReadBatch.CAPACITY);
+    batch = new ReadBatch(chunkSize);
+    encodedKeys = new byte[chunkSize][];
+    hashes = new long[chunkSize];
+    shards = new int[chunkSize];
+    stores = new FactStore[chunkSize];
+    sweptRevisions = new long[chunkSize];
+    records = new FactRecord[chunkSize];
+    entryHashes = new long[chunkSize * MAX_PREFETCHED_ENTRY_COUNT];
+  }
+
+  public void readCopies(Visitor visitor) {
+    for (int start = 0; start < keys.size(); start += hashes.length) {
+      int count = Math.min(hashes.length, keys.size() - start);
+      prefetchRecords(start, count);
+      prefetchVersions(readRecords(count));
+      visitRecords(start, count, visitor);
+    }
+  }
+
+  private void prefetchRecords(int start, int count) {
+    for (int index = 0; index < count; index++) {
+      byte[] key = keys.get(start + index).getBytes(StandardCharsets.UTF_8);
+      encodedKeys[index] = key;
+      hashes[index] = KeyHash.of(KeyHash.FACT, key);
+      shards[index] = Slots.getShard(key, shardCount);
+      stores[index] = storeFinder.apply(shards[index]);
+      batch.add(stores[index], hashes[index]);
+    }
+    batch.prefetch();
+  }
+
+  /** Returns the number of closure entries that it put in {@link #entryHashes}. */
+  private int readRecords(int count) {
+    int entryCount = 0;
+    for (int index = 0; index < count; index++) {
+      FactStore store = stores[index];
+      FactRecord record = null;
+      if (store != null) {
+        sweptRevisions[index] = store.getSweptRevision();
+        record = store.find(hashes[index], encodedKeys[index]);
+      }
+      records[index] = record;
+      if (record != null) {
+        Closure closure = record.getListedClosure();
+        int endEntry = Math.min(closure.getEntryCount(), MAX_PREFETCHED_ENTRY_COUNT);
+        for (int entry = 0; entry < endEntry; entry++) {
+          entryHashes[entryCount++] = closure.getHash(entry);
+        }
+      }
+    }
+    return entryCount;
+  }
+
+  private void prefetchVersions(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      evidence.prefetchVersion(entryHashes[index]);
+    }
+  }
+
+  private void visitRecords(int start, int count, Visitor visitor) {
+    for (int index = 0; index < count; index++) {
+      FactStore store = stores[index];
+      FactRecord record = records[index];
+      boolean isCurrent =
+          store != null && record != null && store.isCurrentCopy(record, sweptRevisions[index]);
+      visitor.visitKey(start + index, shards[index], isCurrent ? record : null);
+    }
+  }
+}
