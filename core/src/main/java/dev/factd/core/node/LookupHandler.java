@@ -5,6 +5,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.CurrentCopyReader;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.root.Barrier;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.wire.ForwardedLookup;
 import dev.factd.core.wire.ShardReply;
@@ -17,9 +18,11 @@ import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -28,6 +31,12 @@ import java.util.stream.LongStream;
  */
 final class LookupHandler {
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+  /**
+   * A request with up to this many keys is also read before the barrier. The second read costs less
+   * than its message does. See journal/lookup-path.md.
+   */
+  private static final int MAX_EARLY_READ_COUNT = 64;
 
   private final ShardHost host;
   private final EventLoop loop;
@@ -43,37 +52,36 @@ final class LookupHandler {
 
   void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
     int count = request.getKeysCount();
-    Consumer<RequestException> refuseAll =
-        error ->
-            sink.accept(
-                createRefusals(
-                    LongStream.range(0, count).map(i -> request.getFirstId() + i), error));
+    Lookup lookup = new Lookup(request, sink);
     try {
       Requests.checkLimit("the number of keys", count, Limits.MAX_BATCH_COUNT);
       Requests.checkLimit(
           "wait_ms", Integer.toUnsignedLong(request.getWaitMs()), Limits.MAX_WAIT_MILLIS);
       barrierAdmission.acquire(count + 1);
     } catch (RequestException e) {
-      refuseAll.accept(e);
+      lookup.refuseKeys(e);
       return;
     }
-    Lookup lookup = new Lookup(request, sink);
     Runnable read =
         () -> {
           barrierAdmission.release(count + 1);
           lookup.answerKeys();
         };
-    if (host.getBarrier().isTableCurrent()) {
+    Barrier barrier = host.getBarrier();
+    if (barrier.isTableCurrent()) {
       executor.execute(read);
       return;
     }
-    host.getBarrier()
-        .await(
-            () -> executor.execute(read),
-            error -> {
-              barrierAdmission.release(count + 1);
-              refuseAll.accept(error);
-            });
+    if (count <= MAX_EARLY_READ_COUNT && barrier.isHealthy() && lookup.forwardEarly() == count) {
+      barrierAdmission.release(count + 1);
+      return;
+    }
+    barrier.await(
+        () -> executor.execute(read),
+        error -> {
+          barrierAdmission.release(count + 1);
+          lookup.refuseKeys(error);
+        });
   }
 
   /** One request. One thread at a time uses an instance. */
@@ -81,6 +89,7 @@ final class LookupHandler {
     private final LookupRequest request;
     private final Consumer<LookupResponse> sink;
     private final long waitEndNanos;
+    private final BitSet forwardedIndexes = new BitSet(0);
     private final Int2ObjectMap<Forward> forwards = new Int2ObjectArrayMap<>(0);
     private final LookupResponse.Builder response = LookupResponse.newBuilder();
     private int valueByteCount;
@@ -91,16 +100,42 @@ final class LookupHandler {
       waitEndNanos = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
     }
 
+    /**
+     * Forwards the keys that have no current copy before the barrier, and returns their number. The
+     * leader runs its own barrier, so they need none here.
+     */
+    int forwardEarly() {
+      readCopies(
+          (index, shard, record) -> {
+            if (record == null) {
+              addForwardedKey(index, shard);
+            }
+          });
+      return forwardedIndexes.cardinality();
+    }
+
     /** Call only after a barrier. */
     void answerKeys() {
       readCopies(
           (index, shard, record) -> {
+            if (forwardedIndexes.get(index)) {
+              return;
+            }
             if (record == null) {
               addForwardedKey(index, shard);
             } else {
               addValidResult(index, record);
             }
           });
+    }
+
+    void refuseKeys(RequestException error) {
+      sink.accept(
+          createRefusals(
+              IntStream.range(0, request.getKeysCount())
+                  .filter(index -> !forwardedIndexes.get(index))
+                  .mapToLong(index -> request.getFirstId() + index),
+              error));
     }
 
     private void readCopies(CurrentCopyReader.Visitor visitor) {
@@ -132,6 +167,7 @@ final class LookupHandler {
 
     private void addForwardedKey(int index, int shard) {
       long id = request.getFirstId() + index;
+      forwardedIndexes.set(index);
       try {
         Requests.checkKey("key", request.getKeys(index));
         forwardAdmission.acquire(1);
