@@ -2,7 +2,7 @@ package dev.factd.transport;
 
 /** A class of peer traffic. Each has its own connection, so none queues behind another. */
 public enum Lane {
-  /** Barrier rounds. Both ends of these connections run on the barrier loop. */
+  /** Barrier rounds and small forwarded lookups. Both ends run on the barrier loop. */
   BARRIER,
   /** Small messages that must not wait, such as votes and heartbeats. */
   CONTROL,

@@ -26,6 +26,12 @@ public final class ServerEnvironment implements Environment {
   /** Larger messages use the bulk lane, so that they cannot delay votes and heartbeats. */
   private static final int MAX_CONTROL_MESSAGE_BYTES = 64 << 10;
 
+  /**
+   * A forwarded lookup passes through the node loop at both ends, so the barrier lane saves three
+   * thread wake-ups. That lane ignores the flush interval. See journal/lookup-path.md.
+   */
+  private static final int MAX_BARRIER_LANE_LOOKUP_BYTES = 4 << 10;
+
   private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
 
   private final EventLoops loops;
@@ -36,6 +42,7 @@ public final class ServerEnvironment implements Environment {
   private final Path scratchDirectory;
   private final AtomicLong noticeLogCount = new AtomicLong();
   private final long randomSeed = new SecureRandom().nextLong();
+  private volatile boolean isPaced;
 
   /** {@code removalHandler} runs on the node loop when this node is no longer a member. */
   public ServerEnvironment(
@@ -93,11 +100,14 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public void setFlushInterval(long intervalNanos) {
+    isPaced = intervalNanos > 0;
     transport.setFlushInterval(intervalNanos);
   }
 
-  private static Lane selectLane(PeerMessage message) {
-    if (message.hasSync()) {
+  private Lane selectLane(PeerMessage message) {
+    boolean isLookup = message.getShardRequest().hasLookup() || message.getShardReply().hasLookup();
+    if (message.hasSync()
+        || (isLookup && !isPaced && message.getSerializedSize() <= MAX_BARRIER_LANE_LOOKUP_BYTES)) {
       return Lane.BARRIER;
     }
     return message.getSerializedSize() <= MAX_CONTROL_MESSAGE_BYTES ? Lane.CONTROL : Lane.BULK;
