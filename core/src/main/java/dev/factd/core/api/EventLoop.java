@@ -7,6 +7,11 @@ import java.util.concurrent.Executor;
  * found a broken invariant, and stops the node.
  */
 public interface EventLoop extends Executor {
+  /** Like {@link #execute}, but {@code task} may overtake queued tasks. It must be short. */
+  default void executeUrgently(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 

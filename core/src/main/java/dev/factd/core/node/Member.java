@@ -279,7 +279,7 @@ final class Member implements ShardHost, RootListener {
     if (replica == null) {
       refuser.accept(ShardReplica.createNotLeaderError(request.getShard()));
     } else {
-      replica.runAsConfirmedLeader(leader -> leader.receiveRequest(request, replier), refuser);
+      replica.receiveRequest(request, replier, refuser);
     }
   }
 

@@ -288,8 +288,8 @@ public final class ShardLeader {
     delivery.acknowledge(session, version);
   }
 
-  /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
-  public void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+  /** Call through {@link ShardReplica#receiveRequest}. */
+  void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
     definitions.onBarrier();
     if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));

@@ -14,6 +14,8 @@ import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ShardStatus;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +152,22 @@ public final class ShardReplica implements StateMachine {
    */
   public void runAsConfirmedLeader(
       Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+    confirmAndRun(loop, action, onRefusal);
+  }
+
+  /** Serves a request as a confirmed leader. A lookup overtakes the queued work of a storm. */
+  public void receiveRequest(
+      ShardRequest request,
+      Consumer<ShardReply.Builder> replier,
+      Consumer<RequestException> onRefusal) {
+    confirmAndRun(
+        request.hasLookup() ? loop::executeUrgently : loop,
+        current -> current.receiveRequest(request, replier),
+        onRefusal);
+  }
+
+  private void confirmAndRun(
+      Executor executor, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
     ShardLeader claimant = leader;
     if (claimant == null) {
       onRefusal.accept(createNotLeaderError(shard));
@@ -166,7 +185,7 @@ public final class ShardReplica implements StateMachine {
         .awaitAsLeader(
             new Barrier.LeaderClaim(
                 LeaderDirectory.getGroupId(shard), claimant.term, members.voters()),
-            () -> loop.execute(confirmed),
+            () -> executor.execute(confirmed),
             onRefusal);
   }
 

@@ -2,12 +2,18 @@ package dev.factd.server.runtime;
 
 import dev.factd.core.api.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /** A Netty executor as an event loop of the core. A task that throws halts the process. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and never fail.
 class NettyEventLoop implements EventLoop {
+  /** A flood of urgent tasks must not starve the others. */
+  private static final int MAX_URGENT_RUN_COUNT = 8;
+
   private final EventExecutor executor;
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
   NettyEventLoop(EventExecutor executor) {
     this.executor = executor;
@@ -15,12 +21,25 @@ class NettyEventLoop implements EventLoop {
 
   @Override
   public final void execute(Runnable task) {
-    executor.execute(() -> FatalErrors.runOrHalt(task));
+    executor.execute(() -> runAfterUrgentTasks(task));
+  }
+
+  @Override
+  public final void executeUrgently(Runnable task) {
+    urgentTasks.add(task);
+    execute(() -> {});
+  }
+
+  private void runAfterUrgentTasks(Runnable task) {
+    for (int count = 0; count < MAX_URGENT_RUN_COUNT && !urgentTasks.isEmpty(); count++) {
+      FatalErrors.runOrHalt(urgentTasks.remove());
+    }
+    FatalErrors.runOrHalt(task);
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    executor.schedule(() -> FatalErrors.runOrHalt(task), delayNanos, TimeUnit.NANOSECONDS);
+    executor.schedule(() -> runAfterUrgentTasks(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.launcher.JavaProcess;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,6 +32,23 @@ final class EventLoopsTest {
       assertThat(timerThread.join()).isSameAs(loopThread);
       assertThat(loop.getNanoTime() - startNanos).isGreaterThanOrEqualTo(delayNanos);
     }
+  }
+
+  @Test
+  void urgentTasksOvertakeQueuedTasksWithoutStarvingThem() {
+    EventLoop loop = loops.getShardLoop(0);
+    List<String> names = new ArrayList<>();
+    CompletableFuture<Boolean> isDone = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.execute(() -> names.add("queued"));
+          for (int count = 0; count < 100; count++) {
+            loop.executeUrgently(() -> names.add("urgent"));
+          }
+          loop.execute(() -> isDone.complete(true));
+        });
+    assertThat(isDone.join()).isTrue();
+    assertThat(names).hasSize(101).startsWith("urgent").endsWith("urgent");
   }
 
   @Test

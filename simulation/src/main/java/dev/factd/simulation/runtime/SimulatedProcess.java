@@ -85,6 +85,7 @@ public final class SimulatedProcess {
   public final class Loop implements EventLoop {
     private final String loopName;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
     private final Runnable step = this::runNextTask;
     private long pausedUntilNanos;
     private boolean isStepScheduled;
@@ -96,6 +97,12 @@ public final class SimulatedProcess {
     @Override
     public void execute(Runnable task) {
       tasks.add(task);
+      scheduleStep();
+    }
+
+    @Override
+    public void executeUrgently(Runnable task) {
+      urgentTasks.add(task);
       scheduleStep();
     }
 
@@ -116,7 +123,7 @@ public final class SimulatedProcess {
     }
 
     private void scheduleStep() {
-      if (isRunning && !isStepScheduled && !tasks.isEmpty()) {
+      if (isRunning && !isStepScheduled && !(tasks.isEmpty() && urgentTasks.isEmpty())) {
         isStepScheduled = true;
         long pauseNanos = Math.max(0, pausedUntilNanos - scheduler.getTimeNanos());
         scheduler.schedule(pauseNanos + scheduler.drawExponential(20 * MICROSECOND), step);
@@ -125,7 +132,7 @@ public final class SimulatedProcess {
 
     private void runNextTask() {
       if (isRunning && pausedUntilNanos <= scheduler.getTimeNanos()) {
-        tasks.remove().run();
+        (urgentTasks.isEmpty() ? tasks : urgentTasks).remove().run();
         if (scheduler.drawBoolean(stepPauseProbability)) {
           pause(scheduler.drawLogUniform(200 * MICROSECOND, 400 * MILLISECOND));
         }
