@@ -105,8 +105,9 @@ public final class JavaProcess implements AutoCloseable {
               .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
       // As a variable, the class path keeps the command line short enough for ProcessHandle.Info.
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-      // Huge pages for off-heap tables, as in bin/factd.
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+      if (profile == JvmProfile.NODE) {
+        builder.environment().putIfAbsent("GLIBC_TUNABLES", JvmProfile.readMallocTunables());
+      }
       // SOFAJRaft takes over SIGUSR2, with which the JVM samples threads for JFR. 26 is SIGVTALRM.
       builder.environment().putIfAbsent("_JAVA_SR_SIGNUM", "26");
       Process process = builder.start();

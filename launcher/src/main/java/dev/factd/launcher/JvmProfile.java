@@ -34,9 +34,13 @@ public enum JvmProfile {
     return options;
   }
 
+  static String readMallocTunables() throws IOException {
+    return String.join(":", readOptionFile("malloc.options"));
+  }
+
   private static List<String> readOptionFile(String name) throws IOException {
     return Resources.readLines(Resources.getResource(JvmProfile.class, name), UTF_8).stream()
-        .filter(line -> line.startsWith("-"))
+        .filter(line -> !line.isEmpty() && !line.startsWith("#"))
         .toList();
   }
 }
