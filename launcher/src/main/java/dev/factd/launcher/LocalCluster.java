@@ -78,6 +78,9 @@ public final class LocalCluster implements AutoCloseable {
     private boolean isHttpEnabled;
     private boolean isDetached;
 
+    // From then on, a founding node with an empty disk may have no other founding node to rejoin.
+    volatile boolean hasRemovedNode;
+
     private Builder(Path directory) {
       this.directory = directory.toAbsolutePath().normalize();
     }
@@ -173,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
               .addArguments("server", "--node-id", Integer.toString(nodeId))
               .addArguments("--data-directory", node.getDataDirectory().toString())
               .addArguments(
-                  nodeId < nodeCount
+                  nodeId < nodeCount && !hasRemovedNode
                       ? "--nodes=" + nodeAddresses
                       : "--address=" + node.getAddress())
               .addArguments(serverArguments);

@@ -92,6 +92,7 @@ public final class LocalNode {
 
   /** Takes the node out of {@link LocalCluster#getMemberNodes}. Call it before the removal. */
   public void markRemoved() {
+    cluster.hasRemovedNode = true;
     isRemoved = true;
   }
 

@@ -1,5 +1,7 @@
 package dev.factd.server;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.node.Node;
 import dev.factd.protocol.NodeInfo;
@@ -31,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +73,7 @@ final class Server {
               createRaftSettings(directory.getPath(), transport),
               FatalErrors::haltProcess);
       Node node = startNode(directory, loops, transport, consensus);
-      startClientInterfaces(node, directory);
+      startClientInterfaces(node, directory, transport.getClusterUid()::getValue);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
           "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",
@@ -100,17 +103,22 @@ final class Server {
             removal::countDown);
     NodeConfig config = options.createNodeConfig();
     Node node = new Node(config, environment);
+    transport.getClusterUid().learnValue(environment.getSavedLayout().getClusterUid());
+    transport
+        .getClusterUid()
+        .setFounderIds(config.initialNodes().stream().map(NodeInfo::getId).collect(toSet()));
     transport.start();
     node.start();
     environment.deliverMessagesTo(node);
     return node;
   }
 
-  private void startClientInterfaces(Node node, DataDirectory directory)
+  private void startClientInterfaces(Node node, DataDirectory directory, LongSupplier clusterUid)
       throws IOException, GeneralSecurityException {
     new GrpcServer(
             getBindAddress(ownNode.getClientAddress()),
             node,
+            clusterUid,
             credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
             credentials == null ? null : credentials.createGrpcContext(),
             new BackupService(node, directory.getScratchDirectory()))

@@ -23,11 +23,13 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final Frame HEARTBEAT = new Frame(Frame.HEARTBEAT_CHANNEL, new byte[0]);
 
   private final TransportConfig config;
+  private final ClusterUid clusterUid;
   private @Nullable Hello peerHello;
   private boolean isHelloSent;
 
-  Connection(TransportConfig config) {
-    this.config = config;
+  Connection(TransportContext transport) {
+    this.config = transport.config();
+    this.clusterUid = transport.clusterUid();
   }
 
   /** The peer is a node of this cluster, and its certificate matches {@code hello}. */
@@ -59,7 +61,13 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   final void sendHello(Channel channel, Lane lane) throws IOException {
-    Hello hello = new Hello(config.clusterId(), config.nodeId(), lane, config.advertisedAddress());
+    Hello hello =
+        new Hello(
+            config.clusterId(),
+            clusterUid.getValue(),
+            config.nodeId(),
+            lane,
+            config.advertisedAddress());
     channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
     isHelloSent = true;
   }
@@ -75,6 +83,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       onHello(context.channel(), hello);
       peerHello = hello;
     } else if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
+      clusterUid.verifyPeer(peerHello);
       onFrame(peerHello.senderId(), frame);
     }
   }
@@ -86,11 +95,16 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
           (X509Certificate) sslHandler.engine().getSession().getPeerCertificates()[0],
           hello.senderId());
     }
-    if (!hello.clusterId().equals(config.clusterId())) {
+    try {
+      if (!hello.clusterId().equals(config.clusterId())) {
+        throw new ProtocolException(
+            "the peer has cluster id '%s', expected '%s'"
+                .formatted(hello.clusterId(), config.clusterId()));
+      }
+      clusterUid.verifyPeer(hello);
+    } catch (ProtocolException e) {
       onForeignHello(channel, hello);
-      throw new ProtocolException(
-          "the peer has cluster id '%s', expected '%s'"
-              .formatted(hello.clusterId(), config.clusterId()));
+      throw e;
     }
     if (hello.senderId() == config.nodeId()) {
       throw new ProtocolException("the peer has this node's id " + config.nodeId());

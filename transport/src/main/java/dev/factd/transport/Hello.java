@@ -9,7 +9,7 @@ import java.net.ProtocolException;
 
 /** The first frame in each direction of a connection. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
-record Hello(String clusterId, int senderId, Lane lane, String advertisedAddress) {
+record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String advertisedAddress) {
   /** Covers the framing and the messages of all channels. */
   static final int WIRE_FORMAT_VERSION = 1;
 
@@ -22,6 +22,7 @@ record Hello(String clusterId, int senderId, Lane lane, String advertisedAddress
     output.writeInt(MAGIC);
     output.writeInt(WIRE_FORMAT_VERSION);
     output.writeUTF(clusterId);
+    output.writeLong(clusterUid);
     output.writeInt(senderId);
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
@@ -39,6 +40,7 @@ record Hello(String clusterId, int senderId, Lane lane, String advertisedAddress
           "the peer has wire format version " + version + ", expected " + WIRE_FORMAT_VERSION);
     }
     String clusterId = input.readUTF();
+    long clusterUid = input.readLong();
     int senderId = input.readInt();
     int laneIndex = input.readUnsignedByte();
     if (senderId < 0 || laneIndex >= Lane.values().length) {
@@ -50,6 +52,6 @@ record Hello(String clusterId, int senderId, Lane lane, String advertisedAddress
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
-    return new Hello(clusterId, senderId, Lane.values()[laneIndex], advertisedAddress);
+    return new Hello(clusterId, clusterUid, senderId, Lane.values()[laneIndex], advertisedAddress);
   }
 }

@@ -16,7 +16,7 @@ final class InboundConnection extends Connection {
 
   InboundConnection(
       TransportContext transport, PeerTable peers, AtomicReferenceArray<MessageHandler> handlers) {
-    super(transport.config());
+    super(transport);
     this.transport = transport;
     this.peers = peers;
     this.handlers = handlers;

@@ -143,7 +143,7 @@ final class OutboundLink {
 
   private final class OutboundConnection extends Connection {
     OutboundConnection() {
-      super(transport.config());
+      super(transport);
     }
 
     @Override

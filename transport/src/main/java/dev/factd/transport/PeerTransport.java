@@ -51,6 +51,7 @@ public final class PeerTransport implements Closeable {
     context =
         new TransportContext(
             config,
+            new ClusterUid(),
             barrierLoop,
             new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
@@ -87,6 +88,11 @@ public final class PeerTransport implements Closeable {
           binding.cause());
     }
     listeningChannel = binding.channel();
+  }
+
+  /** Set what is known before {@link #start}. */
+  public ClusterUid getClusterUid() {
+    return context.clusterUid();
   }
 
   public int getNodeId() {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What all connections of one transport share. Every component is thread-safe. */
 record TransportContext(
     TransportConfig config,
+    ClusterUid clusterUid,
     EventLoop barrierLoop,
     EventLoopGroup ioLoops,
     ChannelGroup openChannels,

@@ -173,7 +173,7 @@ final class PeerTransportTest {
     TestNode node = new TestNode(0);
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       ByteBuffer frames = ByteBuffer.allocate(256);
-      byte[] hello = new Hello("other", 1, Lane.BULK, formatAddress(findFreePort())).encode();
+      byte[] hello = new Hello("other", 0, 1, Lane.BULK, formatAddress(findFreePort())).encode();
       frames.putInt(hello.length).put((byte) Frame.HELLO_CHANNEL).put(hello);
       frames.putInt(0).put((byte) CHANNEL);
       socket.getOutputStream().write(frames.array(), 0, frames.position());
@@ -181,6 +181,21 @@ final class PeerTransportTest {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     assertThat(node.messages).isEmpty();
+  }
+
+  @Test
+  void founderAdmitsAnExistingClusterOnlyThroughAnotherFounder() throws Exception {
+    ClusterUid uid = new ClusterUid();
+    uid.setFounderIds(Set.of(0, 1));
+    Hello founder = new Hello("test", 7, 1, Lane.BULK, "node:1");
+    Hello joinedNode = new Hello("test", 7, 3, Lane.BULK, "node:1");
+
+    uid.verifyPeer(founder);
+    assertThatThrownBy(() -> uid.verifyPeer(joinedNode)).hasMessageContaining("--address");
+    uid.learnValue(7);
+    uid.verifyPeer(joinedNode);
+    uid.learnValue(8);
+    assertThatThrownBy(() -> uid.verifyPeer(founder)).hasMessageContaining("uid 7, expected 8");
   }
 
   @Test
@@ -193,7 +208,7 @@ final class PeerTransportTest {
       for (int index = 0; index < Lane.values().length; index++) {
         Socket socket = listener.accept();
         sockets.add(socket);
-        byte[] hello = new Hello("test", 1, readHello(socket).lane(), address).encode();
+        byte[] hello = new Hello("test", 0, 1, readHello(socket).lane(), address).encode();
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeInt(hello.length);
         output.writeByte(Frame.HELLO_CHANNEL);

@@ -31,8 +31,13 @@ public final class BenchOptions {
       converter = ParticipantCommand.AddressConverter.class,
       description =
           "Start no workers, subscribers or load generators; accept them from 'factd bench join'"
-              + " on this unauthenticated address. Their faults are skipped.")
+              + " on this address. Their faults are skipped.")
   public @Nullable HostAndPort listenAddress;
+
+  @Option(
+      names = "--insecure",
+      description = "Permits a --listen address beyond loopback. That port has no TLS or tokens.")
+  public boolean isInsecure;
 
   /**
    * Makes the history's size independent of this machine's disk and memory. It is off because a

@@ -1,5 +1,7 @@
 package dev.factd.bench.run;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
@@ -69,11 +71,15 @@ public final class Participants implements AutoCloseable {
     this.run = run;
     HostAndPort address = run.getOptions().listenAddress;
     settings = new Message.Settings(false, Map.of(), address != null);
-    listener.bind(
+    InetAddress host =
         address == null
-            ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
-            : new InetSocketAddress(address.getHost(), address.getPort()),
-        1024);
+            ? InetAddress.getLoopbackAddress()
+            : InetAddress.getByName(address.getHost());
+    checkArgument(
+        host.isLoopbackAddress() || run.getOptions().isInsecure,
+        "refusing to listen on %s without TLS and tokens; use a loopback address and a tunnel, or pass --insecure",
+        address);
+    listener.bind(new InetSocketAddress(host, address == null ? 0 : address.getPort()), 1024);
     addMembers(Role.WORKER, run.getWorkload().workers().processCount());
     addMembers(Role.SUBSCRIBER, run.getWorkload().subscriberCount());
     addMembers(Role.LOAD, chooseLoadGeneratorCount());

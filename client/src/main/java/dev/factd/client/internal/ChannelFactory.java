@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import dev.factd.client.ClientOptions;
+import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
@@ -20,8 +21,6 @@ import java.nio.file.Path;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
 public final class ChannelFactory {
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
@@ -44,8 +43,13 @@ public final class ChannelFactory {
       throw new UncheckedIOException("cannot read caFile " + caFile, e);
     }
     if (options.token() != null) {
-      headers.put(AUTHORIZATION, "Bearer " + options.token());
+      headers.put(Headers.AUTHORIZATION, "Bearer " + options.token());
     }
+  }
+
+  /** Makes every other cluster refuse later calls. Call it once, on the event loop. */
+  void setClusterUid(long clusterUid) {
+    headers.put(Headers.CLUSTER_UID, Long.toString(clusterUid));
   }
 
   public ManagedChannel createChannel(String address) {

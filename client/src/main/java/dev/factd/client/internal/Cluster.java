@@ -33,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The I/O thread, the topology and the connections of one client or worker. Not a public API.
@@ -50,6 +52,7 @@ public final class Cluster {
     void onClose();
   }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long FAST_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -73,6 +76,8 @@ public final class Cluster {
 
   private Topology topology = Topology.getDefaultInstance();
   private long topologyNanos;
+  private long clusterUid;
+  private long reportedUid;
   private long revision;
   private long pollNanos = System.nanoTime();
   private int pollIndex;
@@ -281,6 +286,9 @@ public final class Cluster {
 
   /** Adopts a topology that a node sent, unless a newer one is known. */
   public void acceptTopology(Topology received) {
+    if (!verifyClusterUid(received.getClusterUid())) {
+      return;
+    }
     long nowNanos = System.nanoTime();
     boolean isOlder = received.getRevision() < topology.getRevision();
     if (isClosed
@@ -302,6 +310,22 @@ public final class Cluster {
       }
     }
     notifyChange();
+  }
+
+  /** Binds this client to the first cluster that answers, and returns false for any other. */
+  private boolean verifyClusterUid(long receivedUid) {
+    if (clusterUid == 0 && receivedUid != 0) {
+      clusterUid = receivedUid;
+      channelFactory.setClusterUid(receivedUid);
+    }
+    if (receivedUid != clusterUid && receivedUid != 0 && receivedUid != reportedUid) {
+      reportedUid = receivedUid;
+      LOGGER.warn(
+          "A node has cluster uid {}, expected {}. If the cluster was founded again, restore a backup or create a new client",
+          receivedUid,
+          clusterUid);
+    }
+    return receivedUid == clusterUid;
   }
 
   void recordError(FactdException error) {

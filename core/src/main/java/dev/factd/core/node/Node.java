@@ -300,6 +300,7 @@ public final class Node implements NodeApi {
     Topology.Builder topology =
         Topology.newBuilder()
             .setNodeId(member.getConfig().nodeId())
+            .setClusterUid(layout.getClusterUid())
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
             .addAllLeavingNodes(layout.getLeavingNodesList())

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class RootReplica implements StateMachine {
   public static final long NO_TERM = 0;
 
+  private final long foundingUid;
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
@@ -74,6 +75,8 @@ public final class RootReplica implements StateMachine {
       IntToLongFunction votingTerms,
       RootListener listener) {
     this.loop = loop;
+    // Positive, and exact as a JSON number.
+    this.foundingUid = incarnation >>> 11 | 1;
     this.directory = directory;
     this.sender = sender;
     this.listener = listener;
@@ -310,7 +313,10 @@ public final class RootReplica implements StateMachine {
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     if (state.layout.getGeneration() == 0) {
-      leader.appendEntry(RootEntry.newBuilder().setLayout(initialLayout).build());
+      leader.appendEntry(
+          RootEntry.newBuilder()
+              .setLayout(initialLayout.toBuilder().setClusterUid(foundingUid))
+              .build());
     }
     listener.announceLeadership();
   }

@@ -114,6 +114,7 @@ public final class Restorer {
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
     return Genesis.createLayout(nodes, original.getShardsCount(), replicaCount).toBuilder()
         .setGeneration(LAYOUT_GENERATION)
+        .setClusterUid(original.getClusterUid())
         .build();
   }
 

@@ -3,6 +3,7 @@ package dev.factd.server.grpc;
 import static java.util.Map.entry;
 
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Headers;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.Role;
@@ -21,9 +22,6 @@ import java.util.Map;
 final class AuthorizationInterceptor implements ServerInterceptor {
   /** The permission of the current call. */
   static final Context.Key<Authorizer.Grant> GRANT = Context.key("grant");
-
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   /** A method that is not listed requires {@link Role#ADMIN}. */
   private static final Map<String, Role> ROLES =
@@ -62,7 +60,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     try {
       Authorizer.Grant grant =
           authorizer.authorize(
-              headers.get(AUTHORIZATION),
+              headers.get(Headers.AUTHORIZATION),
               ROLES.getOrDefault(method.getFullMethodName(), Role.ADMIN));
       return Contexts.interceptCall(Context.current().withValue(GRANT, grant), call, headers, next);
     } catch (AccessDeniedException e) {

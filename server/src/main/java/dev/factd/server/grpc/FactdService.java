@@ -1,5 +1,6 @@
 package dev.factd.server.grpc;
 
+import com.google.protobuf.Message;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -38,6 +39,7 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import dev.factd.server.runtime.FatalErrors;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
@@ -50,6 +52,7 @@ import java.util.function.Consumer;
 final class FactdService extends FactdGrpc.FactdImplBase {
   private final NodeApi node;
   private final ResponseBudget budget = new ResponseBudget();
+  private final ResponseBudget unaryBudget = new ResponseBudget();
   private final ThreadLocal<ScheduledExecutorService> connectionLoop;
 
   FactdService(NodeApi node, EventExecutorGroup ioLoops) {
@@ -64,7 +67,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void get(GetRequest request, StreamObserver<GetResponse> observer) {
-    sendResult(node.getEvidence(request), observer);
+    sendReadResult(node.getEvidence(request), observer);
   }
 
   @Override
@@ -74,23 +77,24 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void lookup(LookupRequest request, StreamObserver<LookupResponse> observer) {
-    sendResult(LookupCollector.lookupAll(node, request, getLookupExecutor()), observer);
+    sendReadResult(
+        LookupCollector.lookupAll(node, request, getLookupExecutor(), unaryBudget), observer);
   }
 
   @Override
   public void explain(ExplainRequest request, StreamObserver<ExplainResponse> observer) {
-    sendResult(node.explain(request), observer);
+    sendReadResult(node.explain(request), observer);
   }
 
   @Override
   public void scanFacts(ScanFactsRequest request, StreamObserver<ScanFactsResponse> observer) {
-    sendResult(node.scanFacts(request), observer);
+    sendReadResult(node.scanFacts(request), observer);
   }
 
   @Override
   public void scanEvidence(
       ScanEvidenceRequest request, StreamObserver<ScanEvidenceResponse> observer) {
-    sendResult(node.scanEvidence(request), observer);
+    sendReadResult(node.scanEvidence(request), observer);
   }
 
   @Override
@@ -122,7 +126,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeStatus> observer) {
-    sendResult(node.getStatus(), observer);
+    sendReadResult(node.getStatus(), observer);
   }
 
   @Override
@@ -206,6 +210,22 @@ final class FactdService extends FactdGrpc.FactdImplBase {
               .setMessage("too many unread results"));
     }
     return refusals.build();
+  }
+
+  /** Counts the response until the client has read it, and refuses it past the node's budget. */
+  private <R extends Message> void sendReadResult(
+      CompletableFuture<R> result, StreamObserver<R> observer) {
+    ResponseBudget.Reservation reservation = unaryBudget.createReservation();
+    var call = (ServerCallStreamObserver<R>) observer;
+    call.setOnCloseHandler(reservation::release);
+    call.setOnCancelHandler(reservation::release);
+    sendResult(
+        result.thenApply(
+            response -> {
+              reservation.addBytes(response.getSerializedSize());
+              return response;
+            }),
+        observer);
   }
 
   /** Serializes the response on the connection's loop, not on the loop that completed it. */

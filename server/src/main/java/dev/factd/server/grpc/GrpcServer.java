@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class GrpcServer implements Closeable {
   public GrpcServer(
       InetSocketAddress address,
       NodeApi node,
+      LongSupplier clusterUid,
       Authorizer authorizer,
       @Nullable SslContext sslContext,
       BindableService... otherServices) {
@@ -71,6 +73,7 @@ public final class GrpcServer implements Closeable {
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
+            .intercept(new ClusterUidInterceptor(clusterUid))
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();
   }

@@ -15,26 +15,30 @@ import java.util.concurrent.Executor;
 /** Collects the results of one lookup into one response, in request order. Thread-safe. */
 public final class LookupCollector {
   private final CompletableFuture<LookupResponse> future = new CompletableFuture<>();
+  private final ResponseBudget.Reservation reservation;
   private final long firstId;
   private final LookupResult[] results;
   private int resultCount;
   private long byteCount;
 
-  private LookupCollector(LookupRequest request) {
+  private LookupCollector(LookupRequest request, ResponseBudget.Reservation reservation) {
+    this.reservation = reservation;
     firstId = request.getFirstId();
     results = new LookupResult[request.getKeysCount()];
   }
 
-  /** Like {@link NodeApi#lookup}, with a single response. */
+  /**
+   * Like {@link NodeApi#lookup}, with a single response. Early results count toward {@code budget}.
+   */
   public static CompletableFuture<LookupResponse> lookupAll(
-      NodeApi node, LookupRequest request, Executor executor) {
+      NodeApi node, LookupRequest request, Executor executor, ResponseBudget budget) {
     if (request.getKeysCount() == 0) {
       return CompletableFuture.completedFuture(LookupResponse.getDefaultInstance());
     }
     if (request.getKeysCount() > Limits.MAX_BATCH_COUNT) {
       return CompletableFuture.failedFuture(createKeyCountError(request));
     }
-    LookupCollector collector = new LookupCollector(request);
+    LookupCollector collector = new LookupCollector(request, budget.createReservation());
     node.lookup(request, executor, collector::addResults);
     return collector.future;
   }
@@ -48,20 +52,33 @@ public final class LookupCollector {
   }
 
   private synchronized void addResults(LookupResponse response) {
+    if (future.isDone()) {
+      return;
+    }
+    try {
+      reservation.addBytes(response.getSerializedSize());
+      storeResults(response);
+    } catch (RequestException e) {
+      reservation.release();
+      Arrays.fill(results, null); // The keys that still wait keep this collector reachable.
+      future.completeExceptionally(e);
+    }
+  }
+
+  private void storeResults(LookupResponse response) {
     for (LookupResult result : response.getResultsList()) {
       byteCount +=
           CodedOutputStream.computeMessageSize(LookupResponse.RESULTS_FIELD_NUMBER, result);
       if (byteCount > Limits.MAX_MESSAGE_BYTES) {
-        future.completeExceptionally(
-            new RequestException(
-                ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                "the results exceed " + Limits.MAX_MESSAGE_BYTES + " bytes; request fewer keys"));
-        return;
+        throw new RequestException(
+            ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+            "the results exceed " + Limits.MAX_MESSAGE_BYTES + " bytes; request fewer keys");
       }
       results[(int) (result.getId() - firstId)] = result;
       resultCount++;
     }
     if (resultCount == results.length) {
+      reservation.release();
       future.complete(LookupResponse.newBuilder().addAllResults(Arrays.asList(results)).build());
     }
   }

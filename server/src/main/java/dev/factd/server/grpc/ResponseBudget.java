@@ -1,12 +1,50 @@
 package dev.factd.server.grpc;
 
+import dev.factd.core.api.RequestException;
+import dev.factd.protocol.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the unread responses of all streams of a node. Thread-safe. */
-final class ResponseBudget {
+/** Counts responses that a node holds for its clients. Thread-safe. */
+public final class ResponseBudget {
   static final long MAX_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
 
+  /** A response of this size costs about as much as its call, and is never refused. */
+  private static final int MAX_EXEMPT_BYTES = 16 << 10;
+
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The bytes of one response. Thread-safe. */
+  public final class Reservation {
+    private long byteCount;
+    private boolean isReleased;
+
+    private Reservation() {}
+
+    /** Throws OVERLOADED past half of {@link #MAX_BYTES}. */
+    public synchronized void addBytes(long addedBytes) {
+      if (isReleased) {
+        return;
+      }
+      byteCount += addedBytes;
+      if (usedBytes.addAndGet(addedBytes) > MAX_BYTES / 2 && byteCount > MAX_EXEMPT_BYTES) {
+        release();
+        throw new RequestException(
+            ErrorCode.ERROR_CODE_OVERLOADED,
+            "unread responses exceed " + MAX_BYTES / 2 + " bytes on the node");
+      }
+    }
+
+    /** Later calls of either method have no effect. */
+    public synchronized void release() {
+      usedBytes.addAndGet(-byteCount);
+      byteCount = 0;
+      isReleased = true;
+    }
+  }
+
+  public Reservation createReservation() {
+    return new Reservation();
+  }
 
   void addUsedBytes(long delta) {
     usedBytes.addAndGet(delta);

@@ -30,6 +30,7 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.server.grpc.LookupCollector;
+import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.runtime.FatalErrors;
 import java.io.IOException;
 import java.util.List;
@@ -43,8 +44,10 @@ final class ApiRoutes {
   private static final List<String> LOOKUP_PARAMETERS = List.of("wait_ms", "include_stale_value");
 
   private final NodeApi node;
+  private final ResponseBudget responseBudget;
 
-  ApiRoutes(NodeApi node) {
+  ApiRoutes(NodeApi node, ResponseBudget responseBudget) {
+    this.responseBudget = responseBudget;
     this.node = node;
   }
 
@@ -161,7 +164,10 @@ final class ApiRoutes {
 
   private LookupResponse submitLookup(LookupRequest.Builder request) {
     return LookupCollector.lookupAll(
-            node, request.build(), FatalErrors.haltOnFailure(ForkJoinPool.commonPool()))
+            node,
+            request.build(),
+            FatalErrors.haltOnFailure(ForkJoinPool.commonPool()),
+            responseBudget)
         .join();
   }
 

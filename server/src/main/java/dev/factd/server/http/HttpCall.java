@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpExchange;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
+import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.Authorizer;
 import java.io.IOException;
 import java.util.Map;
@@ -25,10 +26,17 @@ final class HttpCall implements AutoCloseable {
   private final Map<String, String> parameters;
   private final Authorizer.Grant grant;
   private final Semaphore bodyBudget;
+  private final ResponseBudget.Reservation responseReservation;
   private int reservedByteCount;
 
   /** {@code bodyBudget} has a permit for each byte that all calls together may hold. */
-  HttpCall(HttpExchange exchange, Route route, Authorizer.Grant grant, Semaphore bodyBudget) {
+  HttpCall(
+      HttpExchange exchange,
+      Route route,
+      Authorizer.Grant grant,
+      Semaphore bodyBudget,
+      ResponseBudget.Reservation responseReservation) {
+    this.responseReservation = responseReservation;
     this.exchange = exchange;
     this.grant = grant;
     this.bodyBudget = bodyBudget;
@@ -100,7 +108,12 @@ final class HttpCall implements AutoCloseable {
   }
 
   void sendJson(int statusCode, Object value) throws IOException {
-    sendJson(exchange, statusCode, value);
+    String text = ProtoJson.format(value) + "\n";
+    // A define with conflicts may have created other facts, so its response is never refused.
+    if (statusCode != 409) {
+      responseReservation.addBytes(text.length());
+    }
+    sendText(exchange, statusCode, JSON_TYPE, text);
   }
 
   static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
@@ -122,5 +135,6 @@ final class HttpCall implements AutoCloseable {
   @Override
   public void close() {
     bodyBudget.release(reservedByteCount);
+    responseReservation.release();
   }
 }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -33,13 +34,14 @@ public final class HttpGateway {
 
   private final HttpConfig config;
   private final List<Route> routes;
+  private final ResponseBudget responseBudget = new ResponseBudget();
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
 
   public HttpGateway(HttpConfig config, NodeApi node) {
     this.config = config;
     routes =
         Stream.of(
-                new ApiRoutes(node).getRoutes(),
+                new ApiRoutes(node, responseBudget).getRoutes(),
                 new NoticeRoutes(config).getRoutes(),
                 new MonitoringRoutes(config, node).getRoutes())
             .flatMap(List::stream)
@@ -98,7 +100,8 @@ public final class HttpGateway {
             : credentials
                 .getAuthorizer()
                 .authorize(exchange.getRequestHeaders().getFirst("Authorization"), route.role());
-    try (HttpCall call = new HttpCall(exchange, route, grant, bodyBudget)) {
+    try (HttpCall call =
+        new HttpCall(exchange, route, grant, bodyBudget, responseBudget.createReservation())) {
       route.handler().handleCall(call);
     }
   }

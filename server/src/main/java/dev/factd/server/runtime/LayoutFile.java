@@ -46,9 +46,9 @@ public final class LayoutFile {
     return loadedLayout;
   }
 
-  /** Does not block. The founding layout is not saved: it follows from the options. */
+  /** Does not block. A layout that only follows from the options is not saved. */
   void saveLayout(ClusterLayout layout) {
-    if (layout.getGeneration() > 1) {
+    if (layout.getClusterUid() != 0) {
       writer.execute(
           () -> {
             try {

@@ -115,6 +115,7 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public void updateLayout(ClusterLayout layout) {
+    transport.getClusterUid().learnValue(layout.getClusterUid());
     transport.setPeerAddresses(
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
     Set<Integer> formerNodeIds = Layouts.getFormerNodeIds(layout);

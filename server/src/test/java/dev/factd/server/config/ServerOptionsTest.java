@@ -9,6 +9,7 @@ import dev.factd.core.api.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,17 @@ final class ServerOptionsTest {
         .isEqualTo(BarrierMode.READ_LEASE);
     assertThatThrownBy(() -> parseOptions(flags + " --barrier lease", Map.of()))
         .hasMessageContainingAll("--barrier", "'lease'", "READ_INDEX");
+  }
+
+  @Test
+  void namesASnapshotOptionThatIsTooSmall() {
+    for (String option : List.of("--snapshot-log-bytes", "--snapshot-bytes-per-second")) {
+      assertThatThrownBy(
+              () ->
+                  parseOptions(REQUIRED + formatNodes(1) + " " + option + " 5", Map.of())
+                      .validate())
+          .hasMessageContaining(option + " must be at least 1024, but is 5");
+    }
   }
 
   @Test

@@ -26,9 +26,11 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.server.security.Authorizer;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
@@ -92,6 +94,7 @@ final class GrpcServerTest {
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
+            () -> 0,
             Authorizer.ALLOW_ALL,
             null);
     server.start();
@@ -273,6 +276,29 @@ final class GrpcServerTest {
     laterCall.write(request);
     laterCall.halfClose();
     assertThat(countRefusals(laterCall)).isZero();
+  }
+
+  @Test
+  void refusesLargeUnaryResponsesWhileUnreadOnesExhaustTheBudget() throws Exception {
+    int keyCount = 48;
+    lookupValue = LARGE_VALUE;
+    LookupRequest request = createLookup(0, keyCount);
+    // These calls request no message, so flow control keeps their responses on the node.
+    List<ClientCall<LookupRequest, LookupResponse>> calls = new ArrayList<>();
+    while ((long) calls.size() * keyCount * LARGE_VALUE.size() < ResponseBudget.MAX_BYTES / 2) {
+      calls.add(channel.newCall(FactdGrpc.getLookupMethod(), CallOptions.DEFAULT));
+      calls.getLast().start(new ClientCall.Listener<>() {}, new Metadata());
+      calls.getLast().sendMessage(request);
+      calls.getLast().halfClose();
+      await().atMost(Duration.ofSeconds(30)).until(() -> lookupCount.get() == calls.size());
+    }
+
+    assertThatThrownBy(() -> stub.lookup(request)).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+    calls.forEach(call -> call.cancel("test", null));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .until(() -> stub.lookup(request).getResultsCount() == keyCount);
   }
 
   private static long countRefusals(BlockingClientCall<?, LookupResponse> call) throws Exception {

@@ -132,6 +132,12 @@ class BenchCommandTest {
   }
 
   @Test
+  void listenAddressBeyondLoopbackIsRefused() throws Exception {
+    assertThat(runBench(SMOKE, "--listen=0.0.0.0:0")).isNotZero();
+    assertThat(output.toString()).contains("--insecure");
+  }
+
+  @Test
   void unknownFieldIsRefusedByName() throws Exception {
     Path workload = directory.resolve("workload.json");
     Files.writeString(workload, Files.readString(SMOKE).replace("lease_ms", "lease_millis"));

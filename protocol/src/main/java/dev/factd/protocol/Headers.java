@@ -1,0 +1,16 @@
+package dev.factd.protocol;
+
+import io.grpc.Metadata;
+
+/** The request headers of the gRPC API. */
+public final class Headers {
+  /** "Bearer " and a token. */
+  public static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The {@link Topology#getClusterUid} that the client expects, in decimal. */
+  public static final Metadata.Key<String> CLUSTER_UID =
+      Metadata.Key.of("factd-cluster-uid", Metadata.ASCII_STRING_MARSHALLER);
+
+  private Headers() {}
+}

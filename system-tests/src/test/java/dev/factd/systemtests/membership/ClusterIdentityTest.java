@@ -1,0 +1,117 @@
+package dev.factd.systemtests.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
+import dev.factd.client.RetryableException;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
+import dev.factd.systemtests.cli.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which nodes and clients belong to a cluster. */
+@Timeout(600)
+class ClusterIdentityTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
+  private static final ByteString VALUE = ByteString.copyFromUtf8("1.25");
+
+  @TempDir Path directory;
+
+  @Test
+  void clusterThatIsFoundedAgainRefusesOldNodesAndClients() throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(directory).setNodeCount(1).start();
+        FactdClient oldClient = connectPinned(cluster.getNode(0))) {
+      LocalNode founder = cluster.getNode(0);
+      LocalNode survivor = cluster.startNewNode();
+      oldClient.addNode(survivor.getNodeInfo());
+      oldClient.put("rate", VALUE);
+      cluster.waitUntilReady(TIMEOUT);
+
+      founder.wipe();
+      founder.restart();
+
+      try (FactdClient newClient = connectPinned(founder);
+          FactdClient survivorClient = connectPinned(survivor)) {
+        assertThat(newClient.get("rate").getVersion()).isZero();
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> Files.readString(survivor.getLogFile()).contains("founded again"));
+        assertThatThrownBy(() -> survivorClient.withTimeout(REFUSAL_TIMEOUT).get("rate"))
+            .isInstanceOf(RetryableException.class);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> oldClient.withTimeout(REFUSAL_TIMEOUT).get("rate"))
+                      .hasMessageContaining("connected to another cluster"));
+    }
+  }
+
+  @Test
+  void nodeJoinsASecuredCluster() throws Exception {
+    int basePort = LocalCluster.findFreeBasePort(2);
+    Path credentials = directory.resolve("credentials");
+    generateCredentials(credentials, LocalCluster.formatNodeAddresses(basePort, 1));
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .setNodeCount(1)
+            .setBasePort(basePort)
+            .setCredentialsDirectory(credentials)
+            .start()) {
+      LocalNode founder = cluster.getNode(0);
+      runCommand(founder, "writer", "put", "rate", "1.25").assertStatus(ExitStatus.OK);
+      String newNode = LocalCluster.formatNodeAddresses(basePort, 2).split(",", -1)[1];
+      generateCredentials(credentials, newNode);
+      LocalNode joined = cluster.startNewNode();
+
+      runCommand(founder, "writer", "node", "add", newNode).assertStatus(ExitStatus.ACCESS_DENIED);
+      runCommand(founder, "admin", "node", "replace", "0", newNode).assertStatus(ExitStatus.OK);
+
+      await().atMost(TIMEOUT).until(() -> !founder.isAlive());
+      assertThat(runCommand(joined, "reader", "get", "rate").assertStatus(ExitStatus.OK).output())
+          .contains("1.25");
+      CommandResult plaintext =
+          CommandResult.runFactd(
+              "get",
+              "rate",
+              "--endpoints=" + joined.getEndpoint(),
+              "--token-file=" + credentials.resolve("reader.token"));
+      assertThat(plaintext.assertStatus(ExitStatus.INVALID_INPUT).error()).contains("--ca-file");
+    }
+  }
+
+  private static void generateCredentials(Path credentials, String nodes) {
+    CommandResult.runFactd(
+            "credentials", "generate", "--directory=" + credentials, "--nodes=" + nodes)
+        .assertStatus(ExitStatus.OK);
+  }
+
+  private CommandResult runCommand(LocalNode node, String role, String... arguments) {
+    Path credentials = directory.resolve("credentials");
+    String[] options = {
+      "--endpoints=" + node.getEndpoint(),
+      "--timeout=2m",
+      "--ca-file=" + credentials.resolve("ca.pem"),
+      "--token-file=" + credentials.resolve(role + ".token")
+    };
+    return CommandResult.runFactd(ObjectArrays.concat(arguments, options, String.class));
+  }
+
+  private static FactdClient connectPinned(LocalNode node) {
+    return FactdClient.connect(
+        ClientOptions.of(node.getEndpoint()).withPinned(true).withTimeout(TIMEOUT));
+  }
+}

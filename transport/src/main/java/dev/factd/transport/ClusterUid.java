@@ -1,0 +1,48 @@
+package dev.factd.transport;
+
+import java.net.ProtocolException;
+import java.util.Set;
+
+/**
+ * Separates two clusters that have the same id and addresses, as after all founding nodes lost
+ * their disks. Thread-safe.
+ */
+public final class ClusterUid {
+  private volatile long value;
+  private volatile Set<Integer> founderIds = Set.of();
+
+  /** Returns 0 until the uid is known. */
+  public long getValue() {
+    return value;
+  }
+
+  /** Ignores 0. */
+  public void learnValue(long learned) {
+    if (learned != 0) {
+      value = learned;
+    }
+  }
+
+  /** Until the uid is known, these nodes may be founding a cluster, and no other may interfere. */
+  public void setFounderIds(Set<Integer> nodeIds) {
+    founderIds = Set.copyOf(nodeIds);
+  }
+
+  /** Call for every message, because the uid may have been learned since the handshake. */
+  void verifyPeer(Hello hello) throws ProtocolException {
+    long expected = value;
+    if (hello.clusterUid() == 0 || hello.clusterUid() == expected) {
+      return;
+    }
+    if (expected != 0) {
+      throw new ProtocolException(
+          "the peer has cluster uid %d, expected %d: one of the two clusters was founded again on empty disks"
+              .formatted(hello.clusterUid(), expected));
+    }
+    if (!founderIds.isEmpty() && !founderIds.contains(hello.senderId())) {
+      throw new ProtocolException(
+          "node %d belongs to an existing cluster, but is not in --nodes; to join it without another founding node, use --address"
+              .formatted(hello.senderId()));
+    }
+  }
+}
