@@ -9,6 +9,7 @@ import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.ResultKind;
@@ -160,6 +161,13 @@ final class Dispatcher {
       }
     }
     response.getLeasesList().forEach(batch -> acceptLeases(stream, batch, nowNanos));
+    for (Promotion promotion : response.getPromotionsList()) {
+      Task task =
+          tasks.get(new Task.Id(promotion.getShard(), promotion.getTerm(), promotion.getCounter()));
+      if (task != null && !queue.promoteTask(task)) {
+        flushResults();
+      }
+    }
   }
 
   void handleStreamEnd(WorkStream stream, Status status) {

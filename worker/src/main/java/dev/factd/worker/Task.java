@@ -25,6 +25,9 @@ final class Task {
   /** How many functions the worker had run when this lease arrived. */
   long computedCountAtReceipt;
 
+  /** A lookup started to wait after the grant. Any thread may read this. */
+  volatile boolean isPromoted;
+
   // The computation's fields.
   Attempt.Kind kind = Attempt.Kind.DROPPED;
   Result result = Result.getDefaultInstance();
@@ -58,7 +61,7 @@ final class Task {
   }
 
   boolean isUrgent() {
-    return lease.getPriority() >= TaskQueue.HIGHEST_PRIORITY;
+    return isPromoted || lease.getPriority() >= TaskQueue.HIGHEST_PRIORITY;
   }
 
   Attempt createAttempt(String function, Outcome outcome, long version, long outcomeNanos) {

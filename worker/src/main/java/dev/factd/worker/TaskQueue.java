@@ -32,10 +32,24 @@ final class TaskQueue {
 
   void addTasks(List<Task> tasks) {
     for (Task task : tasks) {
-      queues.get(HIGHEST_PRIORITY - Math.min(task.lease.getPriority(), HIGHEST_PRIORITY)).add(task);
+      getQueue(task).add(task);
     }
     additionCount.incrementAndGet();
     permits.release(tasks.size());
+  }
+
+  /** Gives a task the highest priority. Returns false if it is not queued. */
+  boolean promoteTask(Task task) {
+    boolean isQueued = getQueue(task).remove(task);
+    task.isPromoted = true;
+    if (isQueued) {
+      addTasks(List.of(task));
+    }
+    return isQueued;
+  }
+
+  private Queue<Task> getQueue(Task task) {
+    return queues.get(task.isUrgent() ? 0 : HIGHEST_PRIORITY - task.lease.getPriority());
   }
 
   Task takeTask() throws InterruptedException {

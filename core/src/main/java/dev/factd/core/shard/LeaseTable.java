@@ -3,6 +3,8 @@ package dev.factd.core.shard;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Promotion;
+import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -114,6 +116,17 @@ final class LeaseTable {
   void sendGrants() {
     workersWithGrants.forEach(worker -> worker.sendLeases(leader.shard, leader.term));
     workersWithGrants.clear();
+  }
+
+  /** Asks the worker to run the lease ahead of those that it has prefetched. */
+  void promote(ActiveLease lease) {
+    Promotion.Builder promotion =
+        Promotion.newBuilder()
+            .setShard(leader.shard)
+            .setTerm(leader.term)
+            .setCounter(lease.counter);
+    lease.offer.worker.session.sink.sendResponse(
+        WorkResponse.newBuilder().addPromotions(promotion).build());
   }
 
   /** Consumes a lease. The caller decides the task's next state. */

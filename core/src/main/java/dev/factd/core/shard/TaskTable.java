@@ -134,6 +134,9 @@ final class TaskTable {
     } else if (isRaised && task.watches != null) {
       task.watches.values().forEach(watch -> leader.inputs.raisePriority(watch, priority));
     }
+    if (isRaised && priority == Task.AWAITED && task.lease != null) {
+      leader.leases.promote(task.lease);
+    }
   }
 
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
