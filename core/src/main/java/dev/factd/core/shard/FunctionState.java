@@ -38,6 +38,7 @@ final class FunctionState {
 
   // Current offers whose workers had free capacity when they were listed, in turn order.
   private final ArrayDeque<Offer> available = new ArrayDeque<>();
+  private int sampleIndex;
 
   int version;
 
@@ -84,12 +85,22 @@ final class FunctionState {
     while (!available.isEmpty() && !available.getFirst().worker.hasCapacity(1)) {
       available.remove().isListed = false;
     }
-    Offer best = available.peek();
-    if (best == null && priority == Task.AWAITED) {
-      for (Offer offer : offers) {
-        if (offer.version == version
-            && offer.worker.hasCapacity(2)
-            && (best == null || offer.worker.leases.size() < best.worker.leases.size())) {
+    return priority == Task.AWAITED ? findResponsiveOffer() : available.peek();
+  }
+
+  /**
+   * Of the next few workers, returns the one that was heard last. It is the least likely to be
+   * inside a long function.
+   */
+  private @Nullable Offer findResponsiveOffer() {
+    Offer best = null;
+    int remainingCount = getSampleSize();
+    for (int turn = 0; turn < offers.size() && remainingCount > 0; turn++) {
+      Offer offer = offers.get((sampleIndex + turn) % offers.size());
+      if (offer.version == version && offer.worker.hasCapacity(2)) {
+        remainingCount--;
+        long heardNanos = offer.worker.session.getHeardNanos();
+        if (best == null || heardNanos - best.worker.session.getHeardNanos() > 0) {
           best = offer;
         }
       }
@@ -97,8 +108,14 @@ final class FunctionState {
     return best;
   }
 
+  // A small pool takes turns, or one worker would get a whole burst.
+  private int getSampleSize() {
+    return Math.clamp(workerCount / 16, 1, 8);
+  }
+
   /** Gives the next lease to the next worker. */
   void rotateOffers() {
+    sampleIndex = (sampleIndex + getSampleSize()) % offers.size();
     if (available.size() > 1) {
       available.add(available.remove());
     }
