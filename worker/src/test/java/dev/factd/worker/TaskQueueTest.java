@@ -36,6 +36,19 @@ class TaskQueueTest {
   }
 
   @Test
+  void promotedTaskIsTakenFirstAndOnce() throws Exception {
+    Task promoted = createTask(3, 0);
+    queue.addTasks(List.of(createTask(1, 1), createTask(2, 0), promoted, createTask(4, 0)));
+
+    assertThat(queue.promoteTask(promoted)).isTrue();
+
+    for (long counter : List.of(3L, 1L, 2L, 4L)) {
+      assertThat(queue.takeTask().id.counter()).isEqualTo(counter);
+    }
+    assertThat(queue.promoteTask(promoted)).isFalse();
+  }
+
+  @Test
   void oneBatchWakesEveryIdleSlot() throws Exception {
     List<Thread> threads =
         IntStream.range(0, 64)

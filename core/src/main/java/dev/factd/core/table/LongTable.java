@@ -5,12 +5,16 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
 
 /**
  * A map from key hashes to non-zero longs with one writer thread and any number of readers, which
  * write no shared memory. Slots are ordered by {@link KeyHash#getTag}, so a tag finds its hashes,
  * and a tag range is a scan cursor that survives growth.
+ *
+ * <p>A large table has partitions, each for an equal range of tags. Their sizes differ, so that
+ * they grow at different times and no put copies the whole table.
  */
 public final class LongTable {
   /** One more than the highest unsigned tag. */
@@ -18,18 +22,24 @@ public final class LongTable {
 
   private static final VarHandle SLOTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
 
+  private static final int PARTITION_COUNT = 128;
+  private static final int MAX_UNPARTITIONED_SIZE = 300_000;
+  private static final double MAX_LOAD_FACTOR = 0.75;
+  private static final double GROWTH_FACTOR = 1.5;
+
   // Only a removal moves entries within an array, so only a removal takes the write lock.
   private final StampedLock removalLock = new StampedLock();
-
-  // Pairs of hash and value, with linear probing. Invariant: at least one slot is empty.
-  private volatile MemorySegment slots;
+  // Each has pairs of hash and value, with linear probing, and at least one empty slot. Growth
+  // replaces the array.
+  private volatile MemorySegment[] partitions;
+  private int[] partitionSizes;
   private int size;
-
   // Until the first put. The tables of fact and function versions are often empty.
   private volatile boolean isEmpty = true;
 
   public LongTable(int expectedSize) {
-    slots = allocateSlots((int) (expectedSize * 1.6 + 8));
+    partitions = allocatePartitions(expectedSize);
+    partitionSizes = new int[partitions.length];
   }
 
   /** Exact on the writer thread, otherwise recent. */
@@ -38,7 +48,7 @@ public final class LongTable {
   }
 
   public long getMemoryBytes() {
-    return slots.byteSize();
+    return Arrays.stream(partitions).mapToLong(MemorySegment::byteSize).sum();
   }
 
   /** Returns 0 if {@code hash} is absent. */
@@ -65,14 +75,16 @@ public final class LongTable {
    */
   public void prefetch(long hash) {
     if (!isEmpty) {
-      MemorySegment array = slots;
-      NativeMemory.retainLoad(read(array, getHome(array, hash >>> 32)));
+      MemorySegment[] arrays = partitions;
+      MemorySegment array = arrays[getPartition(arrays, hash)];
+      NativeMemory.retainLoad(read(array, getHome(arrays, array, hash)));
     }
   }
 
   private long find(long hash) {
-    MemorySegment array = slots;
-    for (int index = getHome(array, hash >>> 32); ; index = getNext(array, index)) {
+    MemorySegment[] arrays = partitions;
+    MemorySegment array = arrays[getPartition(arrays, hash)];
+    for (int index = getHome(arrays, array, hash); ; index = getNext(array, index)) {
       long stored = read(array, index);
       // An empty slot may keep an old value, and a client may ask for hash 0.
       if (stored == 0) {
@@ -85,8 +97,10 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long put(long hash, long value) {
-    MemorySegment array = slots;
-    int index = findSlot(array, hash);
+    MemorySegment[] arrays = partitions;
+    int partition = getPartition(arrays, hash);
+    MemorySegment array = arrays[partition];
+    int index = findSlot(arrays, array, hash);
     long previous = read(array, index) == 0 ? 0 : read(array, index + 1);
     write(array, index + 1, value);
     if (previous == 0) {
@@ -94,8 +108,9 @@ public final class LongTable {
         isEmpty = false;
       }
       write(array, index, hash);
-      if (++size > getLength(array) / 8 * 3) {
-        grow(array);
+      size++;
+      if (++partitionSizes[partition] > getLength(array) / 2.0 * MAX_LOAD_FACTOR) {
+        grow(partition);
       }
     }
     return previous;
@@ -103,15 +118,17 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long remove(long hash) {
-    MemorySegment array = slots;
-    int gap = findSlot(array, hash);
+    MemorySegment[] arrays = partitions;
+    int partition = getPartition(arrays, hash);
+    MemorySegment array = arrays[partition];
+    int gap = findSlot(arrays, array, hash);
     if (read(array, gap) == 0) {
       return 0;
     }
     long previous = read(array, gap + 1);
     long stamp = removalLock.writeLock();
     for (int index = getNext(array, gap); read(array, index) != 0; index = getNext(array, index)) {
-      int home = getHome(array, read(array, index) >>> 32);
+      int home = getHome(arrays, array, read(array, index));
       if (Math.floorMod(index - home, getLength(array))
           >= Math.floorMod(index - gap, getLength(array))) {
         write(array, gap, read(array, index));
@@ -122,6 +139,7 @@ public final class LongTable {
     write(array, gap, 0);
     removalLock.unlockWrite(stamp);
     size--;
+    partitionSizes[partition]--;
     return previous;
   }
 
@@ -129,20 +147,30 @@ public final class LongTable {
   public void collectRange(long firstTag, long endTag, LongList output) {
     long stamp = removalLock.readLock();
     try {
-      MemorySegment array = slots;
-      int index = getHome(array, firstTag);
-      int homeCount = (getHome(array, endTag - 1) - index) / 2 + 1;
-      for (int visited = 1; visited <= getLength(array) / 2; visited++) {
-        long hash = read(array, index);
-        if (hash == 0 && visited >= homeCount) {
-          return;
-        } else if (hash != 0 && hash >>> 32 >= firstTag && hash >>> 32 < endTag) {
-          output.add(hash);
-        }
-        index = getNext(array, index);
+      MemorySegment[] arrays = partitions;
+      for (long tag = firstTag; tag < endTag; ) {
+        long partitionEnd = (getPartition(arrays, tag << 32) + 1) * (TAG_LIMIT / arrays.length);
+        collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), output);
+        tag = partitionEnd;
       }
     } finally {
       removalLock.unlockRead(stamp);
+    }
+  }
+
+  private static void collectInPartition(
+      MemorySegment[] arrays, long firstTag, long endTag, LongList output) {
+    MemorySegment array = arrays[getPartition(arrays, firstTag << 32)];
+    int index = getHome(arrays, array, firstTag << 32);
+    int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / 2 + 1;
+    for (int visited = 1; visited <= getLength(array) / 2; visited++) {
+      long hash = read(array, index);
+      if (hash == 0 && visited >= homeCount) {
+        return;
+      } else if (hash != 0 && hash >>> 32 >= firstTag && hash >>> 32 < endTag) {
+        output.add(hash);
+      }
+      index = getNext(array, index);
     }
   }
 
@@ -156,28 +184,63 @@ public final class LongTable {
     return end % TAG_LIMIT;
   }
 
-  private void grow(MemorySegment array) {
-    MemorySegment larger = allocateSlots(getLength(array) / 4 * 3);
-    for (int index = 0; index < getLength(array); index += 2) {
-      if (read(array, index) != 0) {
-        int target = findSlot(larger, read(array, index));
-        write(larger, target, read(array, index));
-        write(larger, target + 1, read(array, index + 1));
+  private void grow(int partition) {
+    MemorySegment full = partitions[partition];
+    MemorySegment[] arrays;
+    if (partitions.length == 1 && size > MAX_UNPARTITIONED_SIZE) {
+      int[] sizes = new int[PARTITION_COUNT];
+      arrays = new MemorySegment[PARTITION_COUNT];
+      // Keys can be chosen to fall in one partition, so each is sized for what it receives.
+      for (int index = 0; index < getLength(full); index += 2) {
+        sizes[getPartition(arrays, read(full, index))] += read(full, index) == 0 ? 0 : 1;
+      }
+      Arrays.setAll(arrays, index -> allocatePartition(index, sizes[index]));
+      partitionSizes = new int[arrays.length];
+    } else {
+      arrays = partitions.clone();
+      arrays[partition] = allocateSlots(getLength(full) / 2.0 * GROWTH_FACTOR);
+      partitionSizes[partition] = 0;
+    }
+    for (int index = 0; index < getLength(full); index += 2) {
+      long hash = read(full, index);
+      if (hash != 0) {
+        int target = getPartition(arrays, hash);
+        int slot = findSlot(arrays, arrays[target], hash);
+        write(arrays[target], slot, hash);
+        write(arrays[target], slot + 1, read(full, index + 1));
+        partitionSizes[target]++;
       }
     }
-    slots = larger;
+    partitions = arrays;
   }
 
-  private static int findSlot(MemorySegment array, long hash) {
-    int index = getHome(array, hash >>> 32);
+  private static MemorySegment[] allocatePartitions(int expectedSize) {
+    MemorySegment[] arrays =
+        new MemorySegment[expectedSize > MAX_UNPARTITIONED_SIZE ? PARTITION_COUNT : 1];
+    Arrays.setAll(arrays, index -> allocatePartition(index, expectedSize / arrays.length));
+    return arrays;
+  }
+
+  private static MemorySegment allocatePartition(int partition, int expectedSize) {
+    double staggering = Math.pow(GROWTH_FACTOR, (double) partition / PARTITION_COUNT);
+    return allocateSlots(1.1 * staggering * expectedSize / MAX_LOAD_FACTOR + 8);
+  }
+
+  private static int findSlot(MemorySegment[] arrays, MemorySegment array, long hash) {
+    int index = getHome(arrays, array, hash);
     while (read(array, index) != 0 && read(array, index) != hash) {
       index = getNext(array, index);
     }
     return index;
   }
 
-  private static int getHome(MemorySegment array, long unsignedTag) {
-    return (int) ((unsignedTag * (getLength(array) >>> 1)) >>> 32) << 1;
+  private static int getPartition(MemorySegment[] arrays, long hash) {
+    return (int) (((hash >>> 32) * arrays.length) >>> 32);
+  }
+
+  private static int getHome(MemorySegment[] arrays, MemorySegment array, long hash) {
+    long position = ((hash >>> 32) * arrays.length) & (TAG_LIMIT - 1);
+    return (int) ((position * (getLength(array) >>> 1)) >>> 32) << 1;
   }
 
   private static int getNext(MemorySegment array, int index) {
@@ -185,8 +248,8 @@ public final class LongTable {
   }
 
   // Off the heap, a table gets huge pages whatever the garbage collector.
-  private static MemorySegment allocateSlots(int count) {
-    return Arena.ofAuto().allocate(2L * Long.BYTES * count, 2 * Long.BYTES);
+  private static MemorySegment allocateSlots(double count) {
+    return Arena.ofAuto().allocate(2L * Long.BYTES * (long) count, 2 * Long.BYTES);
   }
 
   private static int getLength(MemorySegment array) {

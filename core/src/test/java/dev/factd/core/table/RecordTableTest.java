@@ -2,6 +2,7 @@ package dev.factd.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,33 @@ class RecordTableTest {
       cursor = table.collectPage(cursor, 7, scanned);
     } while (cursor != 0);
     assertThat(scanned.toArray()).containsExactlyInAnyOrder(model.keySet().toArray());
+  }
+
+  @Test
+  void largeTableKeepsEveryRecordThroughPartitioningAndGrowth() {
+    RecordTable table = new RecordTable(0);
+    int count = 1_000_000;
+    for (int index = 0; index < count; index++) {
+      table.put(getHash(index), Ints.toByteArray(index));
+      if (index % 4 == 3) {
+        table.remove(getHash(index - 3));
+      }
+    }
+
+    LongArrayList scanned = new LongArrayList();
+    long cursor = 0;
+    do {
+      cursor = table.collectPage(cursor, 5000, scanned);
+    } while (cursor != 0);
+    scanned.sort(null);
+    int[] expected = IntStream.range(0, count).filter(index -> index % 4 != 0).toArray();
+    assertThat(scanned.toLongArray())
+        .isEqualTo(Arrays.stream(expected).mapToLong(RecordTableTest::getHash).sorted().toArray());
+    assertThat(
+            Arrays.stream(expected)
+                .map(index -> Ints.fromByteArray(table.get(getHash(index))))
+                .toArray())
+        .isEqualTo(expected);
   }
 
   @Property(tries = 20, seed = "2")

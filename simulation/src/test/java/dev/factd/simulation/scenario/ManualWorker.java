@@ -4,6 +4,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
@@ -13,6 +14,8 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +27,7 @@ final class ManualWorker {
   private final Queue<Job> readingJobs = new ArrayDeque<>();
   private final Queue<Job> finishedJobs = new ArrayDeque<>();
   private final Queue<CompletableFuture<Outcome>> outcomes = new ArrayDeque<>();
+  private final List<Job.Id> promotedIds = new ArrayList<>();
   private boolean isSilent;
 
   ManualWorker(TestCluster context, int nodeId) {
@@ -50,6 +54,10 @@ final class ManualWorker {
 
   boolean hasJob() {
     return !finishedJobs.isEmpty();
+  }
+
+  List<Job.Id> getPromotedIds() {
+    return promotedIds;
   }
 
   void stopHeartbeats() {
@@ -106,6 +114,10 @@ final class ManualWorker {
         job.addInputs(read.getInputsList());
         continueJob(job);
       }
+    }
+    for (Promotion promotion : response.getPromotionsList()) {
+      promotedIds.add(
+          new Job.Id(promotion.getShard(), promotion.getTerm(), promotion.getCounter()));
     }
     for (OutcomeBatch batch : response.getOutcomesList()) {
       batch.getOutcomesList().forEach(outcome -> outcomes.remove().complete(outcome));

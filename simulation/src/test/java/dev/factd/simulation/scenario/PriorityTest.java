@@ -1,9 +1,11 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,6 +42,20 @@ class PriorityTest {
       context.waitUntil(() -> countFactsWithCommits(context, List.of("tax"), 2) == 1);
 
       assertThat(countFactsWithCommits(context, STORM_KEYS, 2)).isLessThan(STORM_KEYS.size() / 4);
+    }
+  }
+
+  @SeededTest
+  void waitingLookupPromotesAGrantedLease(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineFact("quote", Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Job job = worker.takeJob();
+
+      var _ = context.startLookup(0, "quote", 30_000);
+      context.waitUntil(() -> !worker.getPromotedIds().isEmpty());
+
+      assertThat(worker.getPromotedIds()).containsExactly(job.getId());
     }
   }
 
