@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,10 @@ public final class LocalCluster implements AutoCloseable {
     return new Builder(directory);
   }
 
-  /** Returns a value for {@link Builder#setBasePort} whose ports are free now. */
+  /**
+   * Returns a value for {@link Builder#setBasePort} whose ports are free now. Use a {@link
+   * PortReservation} unless the cluster starts at once.
+   */
   public static int findFreeBasePort(int nodeCount) throws IOException {
     try (PortBlock ports = PortBlock.reserveAny(nodeCount)) {
       return ports.getClientPort(0);
@@ -236,9 +241,22 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void waitUntilReady(List<LocalNode> expectedNodes, Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
+    waitForStatuses(expectedNodes, LocalCluster::isReady, timeout);
+  }
+
+  /** Waits until every node is ready, and no replica move or leadership transfer is due. */
+  public void waitUntilBalanced(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    waitForStatuses(
+        getMemberNodes(), status -> isReady(status) && isBalanced(status.getTopology()), timeout);
+  }
+
+  private static void waitForStatuses(
+      List<LocalNode> expectedNodes, Predicate<NodeStatus> condition, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (LocalNode node : expectedNodes) {
-      while (node.fetchStatus().filter(LocalCluster::isReady).isEmpty()) {
+      while (node.fetchStatus().filter(condition).isEmpty()) {
         checkAlive(expectedNodes);
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new TimeoutException(
@@ -307,6 +325,13 @@ public final class LocalCluster implements AutoCloseable {
     return status.getIsReady()
         && status.getTopology().hasRootLeader()
         && status.getTopology().getShardsList().stream().allMatch(ShardInfo::hasLeader);
+  }
+
+  /** Returns whether no replica moves, and each shard's preferred replica, the first, leads it. */
+  public static boolean isBalanced(Topology topology) {
+    return !topology.getIsRebalancing()
+        && topology.getShardsList().stream()
+            .allMatch(shard -> shard.hasLeader() && shard.getLeader() == shard.getReplicas(0));
   }
 
   private static void checkAlive(List<LocalNode> expectedNodes) throws IOException {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The loopback ports of one cluster. Node i has base + i for gRPC, base + 100 + i for peers and
@@ -17,12 +16,8 @@ final class PortBlock implements AutoCloseable {
   static final int PEER_OFFSET = 100;
 
   private static final int HTTP_OFFSET = 200;
-  private static final int BLOCK_SIZE = 300;
+  static final int BLOCK_SIZE = 300;
   static final int MAX_BASE_PORT = 65_536 - BLOCK_SIZE;
-
-  // Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
-  private static final int FIRST_PORT = 10_000;
-  private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
 
   private final int basePort;
   private final ServerSocket reservation;
@@ -34,15 +29,9 @@ final class PortBlock implements AutoCloseable {
 
   /** Reserves any block in which the ports of {@code nodeCount} nodes are free. */
   static PortBlock reserveAny(int nodeCount) throws IOException {
-    int firstIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
-    for (int i = 0; i < BLOCK_COUNT; i++) {
-      try {
-        return reserve(FIRST_PORT + (firstIndex + i) % BLOCK_COUNT * BLOCK_SIZE, nodeCount);
-      } catch (BindException _) {
-        // The block is in use: try the next one.
-      }
+    try (PortReservation reservation = PortReservation.reserveAny(nodeCount)) {
+      return reserve(reservation.getBasePort(), nodeCount);
     }
-    throw new BindException("All " + BLOCK_COUNT + " loopback port blocks are in use");
   }
 
   static PortBlock reserve(int basePort, int nodeCount) throws IOException {
@@ -77,7 +66,7 @@ final class PortBlock implements AutoCloseable {
     reservation.close();
   }
 
-  private static ServerSocket listen(int port) throws IOException {
+  static ServerSocket listen(int port) throws IOException {
     try {
       return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
     } catch (BindException e) {

@@ -9,6 +9,18 @@ import org.junit.jupiter.api.Test;
 
 class PortBlockTest {
   @Test
+  void reservationExcludesOtherReservationsButNotItsOwnCluster() throws IOException {
+    try (PortReservation reservation = PortReservation.reserveAny(1)) {
+      for (int attempt = 0; attempt < 1000; attempt++) {
+        try (PortBlock other = PortBlock.reserveAny(1)) {
+          assertThat(other.getClientPort(0)).isNotEqualTo(reservation.getBasePort());
+        }
+      }
+      PortBlock.reserve(reservation.getBasePort(), 1).close();
+    }
+  }
+
+  @Test
   void blockStaysReservedWhileNoNodeListens() throws IOException {
     try (PortBlock block = PortBlock.reserveAny(3)) {
       assertThat(block.getHttpPort(2)).isLessThan(32_768);

@@ -51,7 +51,7 @@ final class HttpApiTest {
   }
 
   @AfterAll
-  static void stopCluster() {
+  static void stopCluster() throws IOException {
     try (TestCluster _ = cluster) {
       worker.close();
     }

@@ -303,7 +303,7 @@ final class SecureClusterTest {
   private static void assertPeerOutcome(int nodeId, PeerTls tls, String expectedText)
       throws Exception {
     EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    int port = TestCluster.findFreePort();
+    int port = cluster.getUnusedPort();
     TransportConfig config =
         new TransportConfig(
             nodeId,

@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdClient;
 import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.PortReservation;
 import dev.factd.server.security.GenerateCredentialsCommand;
 import io.grpc.util.AdvancedTlsX509TrustManager;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,7 +37,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final int nodeCount;
-  private final List<Integer> ports = new ArrayList<>();
+  private final PortReservation ports;
   private final List<JavaProcess> processes = new ArrayList<>();
   private SSLContext sslContext;
   private HttpClient httpClient = HttpClient.newHttpClient();
@@ -44,12 +45,7 @@ public final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
     this.nodeCount = nodeCount;
-    while (ports.size() < 3 * nodeCount) {
-      int port = findFreePort();
-      if (!ports.contains(port)) {
-        ports.add(port);
-      }
-    }
+    ports = PortReservation.reserveAny(nodeCount + 1);
   }
 
   /** The entry point of a node process. */
@@ -89,6 +85,16 @@ public final class TestCluster implements AutoCloseable {
       startNode(nodeId, "node-" + nodeId);
     }
     IntStream.range(0, nodeCount).forEach(this::waitUntilReady);
+    waitUntilBalanced();
+  }
+
+  /** The tests do not retry, so none may overlap an election or a leadership transfer. */
+  private void waitUntilBalanced() throws IOException {
+    ClientOptions options = createClientOptions();
+    try (FactdClient client =
+        FactdClient.connect(sslContext == null ? options : options.withToken(readToken("admin")))) {
+      createWait().until(client::getTopology, LocalCluster::isBalanced);
+    }
   }
 
   JavaProcess startNode(int nodeId, String dataDirectoryName) throws IOException {
@@ -129,15 +135,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   int getClientPort(int nodeId) {
-    return ports.get(3 * nodeId);
+    return ports.getBasePort() + nodeId;
   }
 
   int getPeerPort(int nodeId) {
-    return ports.get(3 * nodeId + 1);
+    return getClientPort(nodeId) + 100;
   }
 
   int getHttpPort(int nodeId) {
-    return ports.get(3 * nodeId + 2);
+    return getClientPort(nodeId) + 200;
   }
 
   ClientOptions createClientOptions() {
@@ -169,15 +175,15 @@ public final class TestCluster implements AutoCloseable {
         .collect(joining(","));
   }
 
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  /** Returns a reserved port that no node uses. */
+  int getUnusedPort() {
+    return getPeerPort(nodeCount);
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     httpClient.shutdownNow();
     processes.forEach(JavaProcess::kill);
+    ports.close();
   }
 }

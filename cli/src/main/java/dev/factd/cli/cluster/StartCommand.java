@@ -67,7 +67,13 @@ final class StartCommand extends OutputCommand {
       for (LocalNode node : cluster.getNodes()) {
         directory.writePidFile(node);
       }
-      cluster.waitUntilReady(READY_TIMEOUT);
+      if (stored.isPresent()) {
+        // Running workers may postpone leadership transfers indefinitely.
+        cluster.waitUntilReady(READY_TIMEOUT);
+      } else {
+        // During a transfer, a following 'factd status' would report a shard without a leader.
+        cluster.waitUntilBalanced(READY_TIMEOUT);
+      }
     } catch (IOException | InterruptedException | TimeoutException e) {
       cluster.close();
       throw e;

@@ -16,6 +16,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Slots;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,7 @@ class BackupFilesTest {
 
   @TempDir private static Path backups;
   @TempDir private Path directory;
+  @AutoClose private PortReservation ports;
   private Path backup;
 
   @BeforeAll
@@ -78,6 +81,11 @@ class BackupFilesTest {
       createBackup(cluster, backups.resolve("swept"));
       assertThat(cluster.getNode(0).getDataDirectory().resolve("scratch")).isEmptyDirectory();
     }
+  }
+
+  @BeforeEach
+  void reservePorts() throws IOException {
+    ports = PortReservation.reserveAny(1);
   }
 
   @BeforeEach
@@ -203,7 +211,7 @@ class BackupFilesTest {
   @Test
   void backupRequiresTheAdminToken() throws Exception {
     Path credentials = directory.resolve("credentials");
-    int basePort = LocalCluster.findFreeBasePort(1);
+    int basePort = ports.getBasePort();
     String nodes = LocalCluster.formatNodeAddresses(basePort, 1);
     runFactd("credentials", "generate", "--directory=" + credentials, "--nodes=" + nodes)
         .assertStatus(0);
@@ -244,7 +252,7 @@ class BackupFilesTest {
   }
 
   private LocalCluster restoreOneNode(Path source) throws Exception {
-    return restoreCluster(source, directory.resolve("data"), LocalCluster.findFreeBasePort(1), 1);
+    return restoreCluster(source, directory.resolve("data"), ports.getBasePort(), 1);
   }
 
   private void assertIsRefused(String expectedMessage) {

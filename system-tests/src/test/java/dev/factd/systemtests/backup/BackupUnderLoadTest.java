@@ -15,6 +15,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.LookupResult;
@@ -46,6 +47,9 @@ class BackupUnderLoadTest {
   private static final List<String> FACT_KEYS =
       IntStream.range(0, 4 * LAYER_SIZE).mapToObj(Integer::toString).toList();
 
+  /** No write follows the first one of the last rate, and the fact with its index reads only it. */
+  private static final int CONSTANT_INDEX = RATE_COUNT - 1;
+
   @TempDir private Path directory;
 
   private final AtomicLong acknowledgedWriteCount = new AtomicLong();
@@ -61,6 +65,7 @@ class BackupUnderLoadTest {
     try (LocalCluster cluster = startCluster(builder);
         FactdClient client = FactdClient.connect(createOptions(cluster));
         Worker _ = startWorker(cluster)) {
+      client.put(RATE_KEYS.get(CONSTANT_INDEX), toBytes(1));
       defineFacts(client, FACT_KEYS, "sum");
       waitUntilValid(client, FACT_KEYS);
       CompletableFuture<Void> writer =
@@ -83,17 +88,20 @@ class BackupUnderLoadTest {
   }
 
   private void checkBackup(int index, int nodeCount, long minimumWriteCount) throws Exception {
-    try (LocalCluster cluster =
+    try (PortReservation ports = PortReservation.reserveAny(nodeCount);
+        LocalCluster cluster =
             restoreCluster(
                 directory.resolve("backup-" + index),
                 directory.resolve("restored-" + index),
-                LocalCluster.findFreeBasePort(nodeCount),
+                ports.getBasePort(),
                 nodeCount,
                 "--replicas=1");
         FactdClient client = FactdClient.connect(createOptions(cluster))) {
       assertThat(parseNumber(client.get("write-count").getValue()))
           .isGreaterThanOrEqualTo(minimumWriteCount);
-      assertThat(checkValidFacts(client, client.lookupAll(FACT_KEYS))).isPositive();
+      List<LookupResult> results = client.lookupAll(FACT_KEYS);
+      assertThat(checkValidFacts(client, results)).isPositive();
+      assertThat(results.get(CONSTANT_INDEX)).matches(Backups::isValid);
       try (Worker _ = startWorker(cluster)) {
         assertThat(checkValidFacts(client, waitUntilValid(client, FACT_KEYS)))
             .isEqualTo(FACT_KEYS.size());
@@ -105,7 +113,7 @@ class BackupUnderLoadTest {
   private void writeRates(FactdClient client) {
     SplittableRandom random = new SplittableRandom(1);
     while (!isStopping.get()) {
-      String key = RATE_KEYS.get(random.nextInt(RATE_COUNT));
+      String key = RATE_KEYS.get(random.nextInt(CONSTANT_INDEX));
       int value = random.nextInt(3);
       client.write(
           WriteRequest.newBuilder()

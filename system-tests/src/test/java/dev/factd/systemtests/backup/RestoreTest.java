@@ -19,6 +19,7 @@ import dev.factd.client.PermanentException;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactStatus;
@@ -34,6 +35,7 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.systemtests.cli.CommandResult;
 import dev.factd.worker.Worker;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,6 +44,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,7 @@ class RestoreTest {
   private static final String CLAIMED_KEY = "claimed";
 
   @TempDir private Path directory;
+  @AutoClose private final PortReservation ports = PortReservation.reserveAny(3);
 
   private final Queue<Notice> notices = new ConcurrentLinkedQueue<>();
 
@@ -60,9 +64,11 @@ class RestoreTest {
   private long highestVersion;
   private final long[] lastVersions = new long[KEYS.size()];
 
+  RestoreTest() throws IOException {}
+
   @Test
   void restoreReusesNoVersionOrTokenAndInterruptsSubscribers() throws Exception {
-    int basePort = LocalCluster.findFreeBasePort(3);
+    int basePort = ports.getBasePort();
     Path backup = directory.resolve("backup");
     Path originalDirectory = directory.resolve("original");
     try (LocalCluster original =

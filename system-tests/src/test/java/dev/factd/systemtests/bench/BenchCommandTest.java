@@ -10,11 +10,10 @@ import com.google.common.io.Resources;
 import dev.factd.cli.Main;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.PortReservation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,9 +95,10 @@ class BenchCommandTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void separateCommandsHaveTheirHistoriesChecked(boolean checksOnWorkers) throws Exception {
-    String address = "127.0.0.1:" + findFreePort();
     List<JavaProcess> participants = new ArrayList<>();
-    try (LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).start()) {
+    try (PortReservation ports = PortReservation.reserveAny(1);
+        LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).start()) {
+      String address = "127.0.0.1:" + ports.getBasePort();
       for (String role : List.of("worker", "worker", "subscriber", "subscriber", "load")) {
         participants.add(
             JavaProcess.builder(Main.class.getName(), directory.resolve(role + ".log"))
@@ -172,11 +172,5 @@ class BenchCommandTest {
 
   private static Path findAllEventsWorkload() throws Exception {
     return Path.of(Resources.getResource(BenchCommandTest.class, "all-events.json").toURI());
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.cli.Main;
-import dev.factd.launcher.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,19 +14,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the {@code sh} blocks of docs/operations.md in one shell, on free ports. */
 class OperationsTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```$");
-  private static final int NODE_ID_COUNT = 7;
 
   @Test
   void commandsTakeAClusterThroughEveryProcedure(@TempDir Path directory) throws Exception {
-    int portPrefix = LocalCluster.findFreeBasePort(NODE_ID_COUNT) / 10;
     String script =
         CODE_BLOCK
             .matcher(Files.readString(Shell.CHECKOUT.resolve("docs/operations.md")))
             .results()
             .map(block -> block.group(1))
-            .collect(joining())
-            .replace(":740", ":" + portPrefix)
-            .replace(":750", ":" + (portPrefix + 10));
+            .collect(joining());
     Path command =
         Files.writeString(
             directory.resolve("factd"),
@@ -41,6 +36,8 @@ class OperationsTest {
 
     String output;
     try (Shell shell = new Shell(directory)) {
+      int portPrefix = shell.getBasePort() / 10;
+      script = script.replace(":740", ":" + portPrefix).replace(":750", ":" + (portPrefix + 10));
       output = shell.runScript(directory, "PATH=$PWD:$PATH\n" + script).assertStatus(0).output();
     }
 

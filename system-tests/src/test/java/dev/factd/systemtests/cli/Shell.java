@@ -2,6 +2,7 @@ package dev.factd.systemtests.cli;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.factd.launcher.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 final class Shell implements AutoCloseable {
   static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
+  private static final int MAX_NODE_COUNT = 10;
   private static final Duration TIMEOUT = Duration.ofMinutes(8);
 
   /** Background jobs and detached clusters end with the script, also when it fails. */
@@ -30,6 +32,7 @@ final class Shell implements AutoCloseable {
 
   private final Path directory;
   private final Path mavenRepository;
+  private final PortReservation ports = PortReservation.reserveAny(MAX_NODE_COUNT);
 
   Shell(Path directory) throws IOException {
     this.directory = directory;
@@ -44,6 +47,11 @@ final class Shell implements AutoCloseable {
     return mavenRepository;
   }
 
+  /** The block stays reserved while a script stops and restarts its nodes. */
+  int getBasePort() {
+    return ports.getBasePort();
+  }
+
   CommandResult runScript(Path workingDirectory, String script)
       throws IOException, InterruptedException {
     Path scriptFile = Files.writeString(directory.resolve("script.sh"), PRELUDE + script);
@@ -56,7 +64,7 @@ final class Shell implements AutoCloseable {
             .redirectError(errorFile.toFile());
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(name -> name.startsWith("FACTD_"));
-    environment.put("FACTD_BASE_PORT", "0");
+    environment.put("FACTD_BASE_PORT", Integer.toString(getBasePort()));
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.merge("MAVEN_OPTS", " -Dmaven.repo.local=" + mavenRepository, String::concat);
     environment.put("TEST_DIRECTORY", directory.toString());
@@ -73,6 +81,7 @@ final class Shell implements AutoCloseable {
   /** Deletes the symbolic links, but not their targets. JUnit would print a warning for each. */
   @Override
   public void close() throws IOException {
+    ports.close();
     MoreFiles.deleteRecursively(mavenRepository, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 

@@ -10,7 +10,6 @@ import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -113,12 +112,21 @@ class MembershipTest {
     }
   }
 
-  private LocalCluster startCluster(int nodeCount, String... serverArguments) throws IOException {
-    return LocalCluster.builder(directory)
-        .setNodeCount(nodeCount)
-        .addServerArguments("--shards", "4")
-        .addServerArguments(serverArguments)
-        .start();
+  /** Waits for every founder: one that is still recovering is no part of a later majority. */
+  private LocalCluster startCluster(int nodeCount, String... serverArguments) throws Exception {
+    LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .setNodeCount(nodeCount)
+            .addServerArguments("--shards", "4")
+            .addServerArguments(serverArguments)
+            .start();
+    try {
+      cluster.waitUntilReady(TIMEOUT);
+      return cluster;
+    } catch (Exception e) {
+      cluster.close();
+      throw e;
+    }
   }
 
   private static void waitUntilBalanced(FactdClient client, Predicate<Topology> condition) {

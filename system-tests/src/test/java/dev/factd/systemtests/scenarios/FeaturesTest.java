@@ -10,6 +10,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
 import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.readEvidenceNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitForResult;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -214,9 +215,8 @@ class FeaturesTest extends SharedClusterTestBase {
   }
 
   private ExplainResponse waitForRepairState(String key, RepairState expectedState) {
-    waitUntilAsserted(
-        () -> assertThat(client.explain(key).getRepairState()).isEqualTo(expectedState));
-    return client.explain(key);
+    return waitForResult(
+        () -> client.explain(key), explanation -> explanation.getRepairState() == expectedState);
   }
 
   private boolean hasTwoConsumers(String subscription) {

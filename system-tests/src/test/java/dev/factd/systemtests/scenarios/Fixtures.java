@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -63,6 +64,11 @@ final class Fixtures {
 
   static void waitUntil(String description, Callable<Boolean> condition) {
     configureWait().alias(description).until(condition);
+  }
+
+  /** Returns the first result of {@code supplier} that matches {@code condition}. */
+  static <T> T waitForResult(Callable<T> supplier, Predicate<T> condition) {
+    return configureWait().until(supplier, condition);
   }
 
   static void waitUntilAsserted(ThrowingRunnable assertion) {

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,9 +42,9 @@ class LeaseExpiryTest extends SharedClusterTestBase {
       Claim expired = first.claimLease();
       assertThat(first.readEvidence(expired, "taken/rate")).isEqualTo(1);
       first.pauseHeartbeats();
-      long pauseEndNanos = System.nanoTime() + PAUSE.toNanos();
+      Thread.sleep(PAUSE);
+      // With two workers, 500 ms without a heartbeat revoke a lease, so this one is held briefly.
       Claim newer = second.claimLease();
-      TimeUnit.NANOSECONDS.sleep(pauseEndNanos - System.nanoTime());
 
       assertThat(sendEveryResult(first, expired))
           .isSubsetOf(OUTCOME_TOKEN_SUPERSEDED, OUTCOME_LEASE_EXPIRED);

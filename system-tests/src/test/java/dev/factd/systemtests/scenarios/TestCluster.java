@@ -3,7 +3,6 @@ package dev.factd.systemtests.scenarios;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.decodeNumber;
-import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,10 +60,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Waits until all nodes are ready and no leadership transfer, which voids leases, is due. */
   void waitUntilBalanced() throws Exception {
-    processes.waitUntilReady(TIMEOUT);
-    waitUntil(
-        "leaders are balanced",
-        () -> pinnedClients.stream().noneMatch(node -> node.getTopology().getIsRebalancing()));
+    processes.waitUntilBalanced(TIMEOUT);
   }
 
   LocalCluster getProcesses() {
