@@ -8,17 +8,20 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteTest extends ClientTestBase {
+  private static final long FIRST_SEQUENCE = 1;
   private static final ByteString VALUE = ByteString.copyFromUtf8("value");
 
   private static WriteId getId(FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange) {
@@ -170,19 +173,21 @@ class WriteTest extends ClientTestBase {
             .mapToObj(number -> publisher.publish("rate", ByteString.copyFromUtf8("" + number)))
             .toList();
     List<FakeEndpoint.Exchange<WriteRequests, WriteResponses>> held = new ArrayList<>();
-    List<Integer> values = new ArrayList<>();
-    while (!values.contains(10_000)) {
+    // Writes that waited for the first topology may be sent after later ones. The server orders a
+    // client's overlapping writes by sequence.
+    TreeMap<Long, Integer> valuesBySequence = new TreeMap<>();
+    while (!valuesBySequence.containsValue(10_000)
+        || valuesBySequence.size() < valuesBySequence.lastKey() - FIRST_SEQUENCE + 1) {
       var exchange = cluster.writes.takeExchange();
       held.add(exchange);
-      exchange
-          .request()
-          .getRequestsList()
-          .forEach(
-              request ->
-                  values.add(
-                      Integer.valueOf(request.getChanges(0).getPut().getValue().toStringUtf8())));
+      for (WriteRequest request : exchange.request().getRequestsList()) {
+        long sequence = request.getId().getSequence();
+        assertThat(request.getId().getOverlapsEarlierWrite()).isEqualTo(sequence > FIRST_SEQUENCE);
+        String value = request.getChanges(0).getPut().getValue().toStringUtf8();
+        valuesBySequence.put(sequence, Integer.valueOf(value));
+      }
     }
-    assertThat(values).isSorted().hasSizeLessThan(10_000);
+    assertThat(List.copyOf(valuesBySequence.values())).isSorted().hasSizeLessThan(10_000);
     held.forEach(exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
     publisher.flush();
     assertThat(futures)
