@@ -92,6 +92,21 @@ class CommitTest {
   }
 
   @SeededTest
+  void heartbeatsKeepLeaseBesideAnIdleWorker(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Job job = worker.takeJob();
+      ManualWorker idleWorker = new ManualWorker(context, SHARD_LEADER);
+
+      context.runFor(3 * TestCluster.LEASE_MILLIS);
+
+      assertThat(idleWorker.hasJob()).isFalse();
+      assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
   void pendingFactGetsNoLease(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();

@@ -32,6 +32,20 @@ class PriorityTest {
   }
 
   @SeededTest
+  void recentlyReadFactsAreRepairedBeforeOthers(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      startStorm(context);
+      List<String> readKeys =
+          IntStream.of(100, 200, 300, 400, 479).mapToObj(STORM_KEYS::get).toList();
+
+      readKeys.forEach(key -> context.lookupFact(0, key));
+      context.waitUntil(() -> countFactsWithCommits(context, readKeys, 2) == readKeys.size());
+
+      assertThat(countFactsWithCommits(context, STORM_KEYS, 2)).isLessThan(STORM_KEYS.size() / 4);
+    }
+  }
+
+  @SeededTest
   void smallChangeIsNotQueuedBehindAStorm(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineFact("tax", Key.ofEvidence("tax-rate"));

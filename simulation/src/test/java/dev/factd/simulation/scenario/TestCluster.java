@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.BarrierMode;
@@ -19,6 +20,7 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.Slots;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
@@ -42,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -127,6 +130,16 @@ final class TestCluster implements AutoCloseable {
             && (channels.length == 0 || List.of(channels).contains(channel));
   }
 
+  /** Returns the first key with {@code prefix} and a number that belongs to {@code shard}. */
+  String findKey(String prefix, int shard) {
+    int shardCount = cluster.getSettings().shardCount();
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> prefix + index)
+        .filter(key -> Slots.getShard(key.getBytes(UTF_8), shardCount) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
   static Program createProgram(int resultModulus, long computeMillis, Key... inputs) {
     List<Program.Step> steps = Stream.of(inputs).<Program.Step>map(Program.Read::new).toList();
     return new Program(FUNCTION, steps, resultModulus, computeMillis * MILLISECOND);
@@ -187,7 +200,11 @@ final class TestCluster implements AutoCloseable {
   }
 
   void defineFact(String key, Program program) {
-    Definition definition = catalog.createDefinition(key, program, List.of());
+    defineFact(key, program, List.of());
+  }
+
+  void defineFact(String key, Program program, List<Key> inputHints) {
+    Definition definition = catalog.createDefinition(key, program, inputHints);
     catalog.addInitialDefinition(definition);
     callWithRetries(
         api -> api.define(DefineRequest.newBuilder().addDefinitions(definition).build()));

@@ -1,0 +1,111 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.simulation.runtime.Network.PEER_CHANNEL;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cycles of three facts, each in a shard with another leader. */
+class CycleTest {
+  private static final int FACT_COUNT = 3;
+
+  /** Hashes select the origin of a cycle's probe, so each shard takes each role. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void probeThatReturnsAfterDeleteLeavesNoFactFailed(int firstShard) {
+    try (TestCluster context = new TestCluster(1, FACT_COUNT)) {
+      List<String> keys = createKeys(context, firstShard);
+      for (int index = 0; index < FACT_COUNT; index++) {
+        context.defineFact(keys.get(index), Key.ofFact(keys.get((index + 1) % FACT_COUNT)));
+      }
+      context.startWorker();
+      // Each fact has been parked by then, and the first probes have not been sent.
+      context.runFor(40);
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              senderId == getLeaderId(firstShard + 2)
+                  && receiverId == getLeaderId(firstShard)
+                  && channel == PEER_CHANNEL);
+      context.runFor(500);
+      context.writeChange(Change.newBuilder().setDeleteFact(keys.getLast()).build());
+      context.runFor(200);
+
+      context.healNetwork();
+      context.runFor(20_000);
+
+      assertStatus(context, keys.subList(0, 2), FACT_STATUS_STALE);
+    }
+  }
+
+  /** The first fact has a hint on the last, whose failure arrives before that of its input. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void cycleWithHintOnAnotherMemberStaysFailed(int firstShard) {
+    try (TestCluster context = new TestCluster(1, FACT_COUNT)) {
+      List<String> keys = createKeys(context, firstShard);
+      context.startWorker();
+      context.putEvidence("mode", 0);
+      Program.Step branch =
+          new Program.Branch(
+              Key.ofEvidence("mode"), Key.ofEvidence("rate"), Key.ofFact(keys.getFirst()));
+      context.defineFact(
+          keys.getLast(), new Program(FUNCTION, List.of(branch), 1_000, MILLISECOND));
+      context.waitUntilValid(keys.getLast());
+      context.defineFact(
+          keys.getFirst(),
+          createProgram(1_000, 1, Key.ofFact(keys.get(1))),
+          List.of(Key.ofFact(keys.getLast())));
+      context.runFor(500);
+
+      context.putEvidence("mode", 1);
+      context.defineFact(keys.get(1), Key.ofFact(keys.getLast()));
+
+      Set<String> failedKeys = new HashSet<>();
+      for (int sampleIndex = 0; sampleIndex < 2_000; sampleIndex++) {
+        String key = keys.get(sampleIndex % FACT_COUNT);
+        if (context.lookupFact(0, key).getStatus() == FACT_STATUS_FAILED) {
+          failedKeys.add(key);
+        } else {
+          assertThat(failedKeys).doesNotContain(key);
+        }
+      }
+      context.runFor(20_000);
+      assertStatus(context, keys, FACT_STATUS_FAILED);
+    }
+  }
+
+  private static int getLeaderId(int shard) {
+    return (TestCluster.SHARD_LEADER + shard) % FACT_COUNT;
+  }
+
+  /** Elects the leaders, and returns one key for each shard, starting with {@code firstShard}. */
+  private static List<String> createKeys(TestCluster context, int firstShard) {
+    for (int shard = 0; shard < FACT_COUNT; shard++) {
+      context.electLeader(SHARD_GROUP + shard, getLeaderId(shard));
+    }
+    return IntStream.range(firstShard, firstShard + FACT_COUNT)
+        .mapToObj(shard -> context.findKey("fact", shard % FACT_COUNT))
+        .toList();
+  }
+
+  private static void assertStatus(TestCluster context, List<String> keys, FactStatus status) {
+    for (String key : keys) {
+      assertThat(context.lookupFact(0, key).getStatus()).as(key).isEqualTo(status);
+    }
+  }
+}
