@@ -56,3 +56,25 @@ The first load of the chain was not profiled. A guess is the cycle probes, which
 - A lease test starts only after leaders are balanced, since a leadership transfer voids its lease.
 - The compaction test commits until every node has deleted its first log segment, instead of guessing a count. It checks
   the shard's reported memory against the backlog, not the size of the process.
+
+## Races in the tests
+
+The quota test failed in CI after passing every local run. Every test with processes, threads or time was then read for
+assumptions about who wins a race, and the suites were repeated on 14 cores at a load average of 50 to 150.
+
+| Test | Assumption | How it was found | Now |
+| --- | --- | --- | --- |
+| `OutboxTest`, the quota | The outbox exceeds a quota of 1 MiB by less than 4 MiB. | CI. In 30 rounds on one cluster, 2,867 to 5,000 of 5,000 facts committed, and all of them in 3 rounds. | Other facts become stale after the quota is reached, and none of them may be repaired. |
+| `WriteTest`, the publisher | Writes are sent in sequence order. Those that wait for the first topology are not. | 1 of 8 runs | Values must increase with the sequence, by which the server orders them. |
+| `HttpApiTest`, an unknown subscription | The refusal precedes the first heartbeat, after 1 s. | One run under load | NOT_FOUND is a 404 before the heartbeat, and an event after it. |
+| Every lease test, and the tutorial's `factd status` | `is_rebalancing` covers leadership transfers. It covers only the layout. | Reading | `LocalCluster.waitUntilBalanced` waits for the preferred leaders. |
+| Tests that restart a cluster on its ports | Nobody takes the block, one of 75, while no node listens. | Reading | `PortReservation` |
+| `BackupUnderLoadTest` | Some fact is VALID in a backup, although a slow capture lets every rate change. | Reading | One rate is constant, and its fact must be VALID. |
+| `LeaseExpiryTest` | A heartbeat thread never stalls for 500 ms in 30 s. | Reading | The newer lease is held briefly, and the simulation holds one for 30 s. |
+| `MembershipTest` | All founders have caught up once two of them serve. | Reading | It waits for each. |
+
+The first guess for the quota was a shard that names a subscription which no longer blocks. The outbox held 5.1 MB in the
+failing rounds, so it did block. Counting leases and pending entries toward the quota would make it exact, but the excess
+is bounded, and at most 32 MiB of log entries plus the leases are small against the default of 1 GiB.
+
+Some tests still assume that no spurious election happens, which takes a leader that stalls for 1 s.

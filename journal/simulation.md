@@ -49,6 +49,12 @@ Later seed ranges found these:
 | `CLUSTER_CONVERGES`, seed 22463 | A fact stayed FAILED after a delete had broken its cycle | A probe returned after the delete. The fact's required input never changed status, so nothing cleared the failure. A probe's failure now times out after 5 s, unless a required input reports a failure by then. |
 | `CLUSTER_CONVERGES`, seed 30241 | The facts of a cycle did not stay FAILED | The probe's origin had a hint on another fact of the cycle. That hint's failure woke it before its required input had failed, and it cleared its own failure. It now keeps the failure while its required input is pending, until that timeout. |
 
+`LaggingEvidenceTest` and `CycleTest` script these three bugs, and the two late ones and the deposed leader's watch in
+[staleness-detection.md](staleness-detection.md). Each test was checked to fail with its fix reverted. Four first drafts
+did not: the dropped row matters only to a closure that is wide enough for a segment, a probe is forwarded only by a fact
+that is already parked, a hint survives parking only if it was VALID at the lease, and a deposed leader must know where to
+send its answer.
+
 ## False alarms
 
 - A node whose messages were all dropped acknowledged a write. A retry had gone through another node, and

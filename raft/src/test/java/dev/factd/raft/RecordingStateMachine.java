@@ -22,6 +22,8 @@ final class RecordingStateMachine implements StateMachine {
   volatile int valueCountAtCatchUp;
   volatile int loadedSnapshotCount;
 
+  volatile Runnable applyListener = () -> {};
+
   private List<String> values = new ArrayList<>();
   private long lastIndex;
   private volatile boolean isCaptureOpen;
@@ -34,6 +36,7 @@ final class RecordingStateMachine implements StateMachine {
   public synchronized void applyEntry(long logIndex, long term, byte[] payload) {
     checkContract(logIndex > lastIndex, "indexes increase");
     lastIndex = logIndex;
+    applyListener.run();
     values.add(new String(payload, ISO_8859_1));
   }
 

@@ -110,7 +110,11 @@ final class HttpApiTest {
 
   @Test
   void repeatsTheNoticesOfAllShardsUntilTheyAreAcknowledged() throws Exception {
-    sendJson(404, "GET", "/v1/notices/audit", "");
+    HttpResponse<String> refusal =
+        cluster.sendRequest(cluster.createRequest(0, "GET", "/v1/notices/audit", ""));
+    assertThat(refusal.body()).contains("\"code\":\"NOT_FOUND\"", "audit does not exist");
+    // The first heartbeat starts the stream, and a later error is an event.
+    assertThat(refusal.statusCode()).isEqualTo(refusal.body().contains("event: error") ? 200 : 404);
     sendJson(200, "PUT", "/v1/subscriptions/audit?prefix=audit/", "");
     int factCount = 20;
     for (int index = 0; index < factCount; index++) {

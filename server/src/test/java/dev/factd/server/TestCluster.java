@@ -24,6 +24,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -165,8 +166,14 @@ public final class TestCluster implements AutoCloseable {
     return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  Stream<String> openStream(HttpRequest.Builder request) throws IOException, InterruptedException {
-    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofLines()).body();
+  Stream<String> openStream(HttpRequest.Builder request) {
+    return openStreamAsync(request).join();
+  }
+
+  CompletableFuture<Stream<String>> openStreamAsync(HttpRequest.Builder request) {
+    return httpClient
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
+        .thenApply(HttpResponse::body);
   }
 
   String formatNodes() {

@@ -52,12 +52,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests streaming, flow control and error mapping against scripted handlers. */
-@Timeout(30)
 final class GrpcServerTest {
   private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1 << 20]);
 

@@ -123,7 +123,7 @@ class LaggingEvidenceTest {
 
       for (int round = 0; round < 100; round++) {
         context.putEvidence("markup", 1);
-        context.scheduler.runFor(round * 150 * MICROSECOND);
+        context.scheduler.runFor(150 * MICROSECOND * round);
         leader.getShardLoop(0).pause(200 * MILLISECOND);
         context.runFor(20);
         leader.getNodeLoop().pause(300 * MILLISECOND);

@@ -25,18 +25,22 @@ import dev.factd.client.RetryableException;
 import dev.factd.client.UnknownOutcomeException;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.Notice;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.Attempt;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Leader changes, partitions, lost disks and restarts (P1, P5, P6). Each test has a cluster. */
@@ -141,9 +145,7 @@ class NodeFaultTest {
       cluster.getClient().define(createDefinition("unrepaired", "quote"));
       LocalNode isolated = cluster.getShardLeader("quote");
       cluster.getProcesses().partition(List.of(isolated.getId()));
-      waitUntil(
-          "the node reports the partition",
-          () -> isolated.fetchStatus().filter(status -> !status.getIsReady()).isPresent());
+      waitUntilNotReady(isolated);
       AtomicInteger runCount = new AtomicInteger();
       try (Worker _ =
           Worker.builder(ClientOptions.of(isolated.getEndpoint()).withPinned(true))
@@ -161,6 +163,86 @@ class NodeFaultTest {
       cluster.waitUntilBalanced();
       assertRateOnEveryNode(cluster, 2);
       cluster.assertStatusOnEveryNode("quote", FACT_STATUS_VALID);
+    }
+  }
+
+  @ConcurrentTest
+  void largerSideWithoutRootMajorityRefusesWhileItsVoterIsRemoved(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(directory, 5, "--replicas", "3", "--shards", "5")) {
+      try (Worker _ = startWorker(cluster)) {
+        defineQuotes(cluster, List.of("quote"));
+      }
+      LocalCluster processes = cluster.getProcesses();
+      List<Integer> voterIds = cluster.getClient().getTopology().getRootVotersList();
+      assertThat(voterIds).hasSize(3);
+      List<Integer> majorityIds = voterIds.subList(0, 2);
+      List<Integer> otherIds =
+          IntStream.range(0, 5).boxed().filter(id -> !majorityIds.contains(id)).toList();
+      processes.partition(otherIds);
+      for (int nodeId : otherIds) {
+        waitUntilNotReady(processes.getNode(nodeId));
+      }
+      FactdClient majority = cluster.getPinnedClients().get(majorityIds.getFirst());
+      LocalNode removed = processes.getNode(voterIds.getLast());
+      removed.markRemoved();
+      majority.removeNode(removed.getId());
+      majority.put("rate", encodeNumber(2));
+
+      otherIds.forEach(nodeId -> assertNodeRefusesRequests(cluster, nodeId));
+
+      processes.healPartitions();
+      waitUntil("the removed node has exited", () -> !removed.isAlive());
+      try (Worker _ = startWorker(cluster)) {
+        cluster.waitForValue("quote", 2);
+      }
+    }
+  }
+
+  @ConcurrentTest
+  void deletesAndRedefinitionsSurviveTheLossOfTheLeadersDisk(@TempDir Path directory)
+      throws Exception {
+    List<String> deletedKeys = createKeys("fact/deleted/", 100);
+    List<String> redefinedKeys = createKeys("fact/redefined/", 100);
+    NoticeRecorder notices = new NoticeRecorder();
+    try (TestCluster cluster =
+            TestCluster.start(directory, 3, "--shards", "1", "--sweep-interval-ms", "100");
+        NoticeConsumer _ = notices.subscribe(cluster.getClient(), "fact/");
+        Worker _ = startWorker(cluster);
+        Worker _ = cluster.buildWorker().register("constant", _ -> encodeNumber(7)).start()) {
+      FactdClient client = cluster.getClient();
+      defineQuotes(cluster, Stream.concat(deletedKeys.stream(), redefinedKeys.stream()).toList());
+      LocalNode leader = cluster.getShardLeader(deletedKeys.getFirst());
+      List<CompletableFuture<?>> changes = new ArrayList<>();
+      for (int index = 0; index < deletedKeys.size(); index++) {
+        changes.add(client.async().deleteFact(deletedKeys.get(index)));
+        changes.add(
+            client.async().redefine(createDefinition(redefinedKeys.get(index), "constant")));
+        if (index == deletedKeys.size() / 2) {
+          changes.getFirst().join();
+          leader.wipe();
+        }
+      }
+      changes.forEach(CompletableFuture::join);
+      leader.restart();
+      cluster.waitUntilBalanced();
+
+      notices.waitForVersions(cluster.waitForValues(redefinedKeys, 7));
+      waitUntil(
+          "every delete has a notice",
+          () -> deletedKeys.stream().allMatch(key -> notices.getNotices(key).size() >= 2));
+      for (String key : deletedKeys) {
+        assertThat(notices.getNotices(key))
+            .extracting(Notice::getIsDeleted)
+            .containsExactly(false, true);
+      }
+      for (FactdClient node : cluster.getPinnedClients()) {
+        assertThat(node.lookupAll(deletedKeys))
+            .allMatch(result -> result.getStatus() == FACT_STATUS_NOT_FOUND);
+        assertThat(node.lookupAll(redefinedKeys))
+            .allMatch(result -> result.getValue().equals(encodeNumber(7)));
+      }
     }
   }
 
@@ -242,6 +324,12 @@ class NodeFaultTest {
         versions.forEach((key, version) -> assertThat(newVersions.get(key)).isGreaterThan(version));
       }
     }
+  }
+
+  private static void waitUntilNotReady(LocalNode node) {
+    waitUntil(
+        "node " + node.getId() + " reports the partition",
+        () -> node.fetchStatus().filter(status -> !status.getIsReady()).isPresent());
   }
 
   private static boolean hasSnapshot(LocalNode node, int groupId) {
