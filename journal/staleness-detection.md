@@ -17,9 +17,7 @@ table for each. These alternatives were rejected on paper:
 - **Shorter hashes.** 48 bits collide among 30 million keys. With 64 bits a collision cannot give a wrong
   VALID: a write of a colliding key is refused.
 
-The cost is size. A quote has 14 closure entries and about 305 bytes, above the target of 300 with indexes.
-Deriving the hashes of its own key, function and direct inputs from their names would save about 57 bytes,
-and was not tried.
+The cost is size: a quote has 14 closure entries. [record-format.md](record-format.md) stores 6 of them.
 
 A closure above 40 entries becomes a shared segment. Its check is cached with the count of evidence changes,
 and a later check searches it only for the changes since.
@@ -54,5 +52,24 @@ lookups per CPU-second (262,000 and 265,000). Commits per CPU-second went from 1
 the change in [scheduling.md](scheduling.md) and a change of collector. The gain of the prefetch by itself is
 therefore unproven.
 
-RocksDB was not measured as the fact store. The off-heap table was chosen because a lookup needs no lock,
-no JNI call and no decoding of blocks.
+It was in fact zero. A later profile still showed the misses in the probes and none in the prefetch loops: the optimizing
+compiler removes a load whose value has no use, even an acquiring or opaque one. Each load now feeds a branch that is never taken.
+One profiled run before and after, on 18 cores of a busy machine: lookups per CPU-second went from 237,000 to 394,000, and commits
+per CPU-second from 18,000 to 22,500. The machine's load differed between the runs, so these are upper bounds.
+
+Probes of the evidence table were then 15% of the shard threads. A repair checked a closure five times, and now does so once:
+the three checks that expect a stale record look at the changed key first, and a commit compares its closure only with the keys
+that changed since its lease, if those are few. This change was not timed by itself.
+
+## A new leader's scan
+
+The scan took 8 s for each million facts, so at 40 million facts a storm with a node killed took 6.4 to 10.5 times its floor. Each
+posting went into a small array on the Java heap: three dependent misses, nine times for each fact. Postings now go to the end of a
+512-byte chunk off the heap. That is a store, for which nothing waits, and the table grows one bucket at a time. A query reads about
+200 postings instead of 30. [scale.md](scale.md) has the result. Keeping the index on followers would remove the scan, but costs about
+90 bytes for each replica instead of 30, and was not built.
+
+## Growth of a table
+
+With 30 million evidence records, one put copied a whole hash table, on every node at once, and peers timed out at 8 million. A large
+table now has 128 partitions whose sizes are staggered over one growth step.

@@ -51,6 +51,33 @@ public final class Graph implements Oracle {
     return Hashes.combine(Hashes.combine(0, seed), purpose.hashCode());
   }
 
+  /**
+   * Returns the draws, from {@code size} members of a family, of the workload's lookup entry {@code
+   * entryIndex}. Every system under test gets its traffic from these samplers.
+   */
+  public IndexSampler createLookupSampler(
+      Family family, Workload.Selector selector, int size, int entryIndex) {
+    return createSampler(family, selector, size, "lookups " + entryIndex);
+  }
+
+  /** Returns the draws of the workload's write entry {@code entryIndex}. */
+  public IndexSampler createWriteSampler(
+      Family family, Workload.Selector selector, int entryIndex) {
+    return createSampler(family, selector, family.count(), "writes " + entryIndex);
+  }
+
+  /** Returns the draws of one closed-loop client. */
+  public IndexSampler createPeakSampler(
+      Family family, Workload.Selector selector, int clientIndex) {
+    return createSampler(family, selector, family.count(), "closed loop " + clientIndex);
+  }
+
+  private IndexSampler createSampler(
+      Family family, Workload.Selector selector, int size, String purpose) {
+    return IndexSampler.create(
+        selector, size, deriveSeed("ranks " + family.name()), deriveSeed(purpose));
+  }
+
   public Family getFamily(String name) {
     return Objects.requireNonNull(familiesByName.get(name), name);
   }

@@ -66,9 +66,10 @@ final class LoadHandler implements RoleHandler {
   private void addTraffic(Message.Burst burst, boolean hasWarmup) {
     Workload.Lookups lookups = burst.lookups();
     Family family = graph.getFamily(lookups.from());
-    String purpose = "lookups " + trafficEntries.size();
+    int entryIndex = trafficEntries.size();
     if (lookups.dependentsOf() == null) {
-      IndexSampler sampler = createSampler(lookups.selector(), family, family.count(), purpose);
+      IndexSampler sampler =
+          graph.createLookupSampler(family, lookups.selector(), family.count(), entryIndex);
       trafficEntries.add(
           new Traffic(burst, hasWarmup, draw -> family.firstId() + sampler.sampleIndex(draw)));
       return;
@@ -78,15 +79,10 @@ final class LoadHandler implements RoleHandler {
         new Dependents(graph, id -> id == evidence, id -> graph.computeEvidenceDigest(id, 0))
             .listFacts(family);
     if (facts.length > 0) {
-      IndexSampler sampler = createSampler(lookups.selector(), family, facts.length, purpose);
+      IndexSampler sampler =
+          graph.createLookupSampler(family, lookups.selector(), facts.length, entryIndex);
       trafficEntries.add(new Traffic(burst, hasWarmup, draw -> facts[sampler.sampleIndex(draw)]));
     }
-  }
-
-  private IndexSampler createSampler(
-      Workload.Selector selector, Family family, int size, String purpose) {
-    return IndexSampler.create(
-        selector, size, graph.deriveSeed("ranks " + family.name()), graph.deriveSeed(purpose));
   }
 
   private LookupClient createClient() {
@@ -161,8 +157,8 @@ final class LoadHandler implements RoleHandler {
             knowledge.toLocalNanos(request.endNanos()));
     List<ClosedLoopLookups> loops = new ArrayList<>();
     for (int index = 0; index < CLOSED_LOOP_CLIENT_COUNT; index++) {
-      String purpose = "closed loop " + context.getIndex() + " " + index;
-      IndexSampler sampler = createSampler(CLOSED_LOOP_SELECTOR, family, family.count(), purpose);
+      int clientIndex = context.getIndex() * CLOSED_LOOP_CLIENT_COUNT + index;
+      IndexSampler sampler = graph.createPeakSampler(family, CLOSED_LOOP_SELECTOR, clientIndex);
       loops.add(new ClosedLoopLookups(createClient(), family, sampler, window));
     }
     loops.forEach(ClosedLoopLookups::start);

@@ -153,12 +153,7 @@ final class Scenario {
     List<OpenLoop.Schedule> schedules = new ArrayList<>();
     for (Workload.Writes writes : workload.writes()) {
       Family family = graph.getFamily(writes.to());
-      IndexSampler sampler =
-          IndexSampler.create(
-              writes.selector(),
-              family.count(),
-              graph.deriveSeed("ranks " + family.name()),
-              graph.deriveSeed("writes " + schedules.size()));
+      IndexSampler sampler = graph.createWriteSampler(family, writes.selector(), schedules.size());
       schedules.add(
           new OpenLoop.Schedule(
               run.getWindow().startNanos(),

@@ -43,8 +43,7 @@ final class Lookup {
     List<OpenLoop.Schedule> schedules = new ArrayList<>();
     for (int index = 0; index < graph.workload.lookups().size(); index++) {
       Workload.Lookups traffic = graph.workload.lookups().get(index);
-      IndexSampler facts =
-          graph.createIdSampler(traffic.from(), traffic.selector(), "lookups " + index);
+      IndexSampler facts = graph.createLookupSampler(index);
       OpenLoop.Sender sender =
           (requestNumber, scheduledNanos) -> {
             long draw =

@@ -75,9 +75,7 @@ final class PeakPhases {
     for (int index = 0;
         index < CONNECTIONS_PER_CORE * Runtime.getRuntime().availableProcessors();
         index++) {
-      IndexSampler facts =
-          graph.createIdSampler(
-              graph.workload.facts().getLast().name(), SELECTOR, "closed loop " + index);
+      IndexSampler facts = graph.createPeakSampler(SELECTOR, index);
       tasks.startTask("lookups", () -> sendLookups(facts, batchSize, digests, keyCount));
     }
     Thread.sleep(LOOKUP_WARMUP);

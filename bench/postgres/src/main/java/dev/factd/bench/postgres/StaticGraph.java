@@ -56,15 +56,26 @@ final class StaticGraph {
     return model.getInputFamily(reference).decodeDigest(UnsafeByteOperations.unsafeWrap(value));
   }
 
-  /** Returns the sequence of ids that {@code factd bench} draws for the same {@code purpose}. */
-  IndexSampler createIdSampler(String familyName, Workload.Selector selector, String purpose) {
-    Family family = model.getFamily(familyName);
-    IndexSampler indexes =
-        IndexSampler.create(
-            selector,
-            family.count(),
-            model.deriveSeed("ranks " + familyName),
-            model.deriveSeed(purpose));
+  /** Returns the ids that {@code factd bench} draws for this entry of the workload's lookups. */
+  IndexSampler createLookupSampler(int entryIndex) {
+    Workload.Lookups lookups = workload.lookups().get(entryIndex);
+    Family family = model.getFamily(lookups.from());
+    return toIds(
+        family, model.createLookupSampler(family, lookups.selector(), family.count(), entryIndex));
+  }
+
+  IndexSampler createWriteSampler(int entryIndex) {
+    Workload.Writes writes = workload.writes().get(entryIndex);
+    Family family = model.getFamily(writes.to());
+    return toIds(family, model.createWriteSampler(family, writes.selector(), entryIndex));
+  }
+
+  IndexSampler createPeakSampler(Workload.Selector selector, int clientIndex) {
+    Family family = model.getFamily(workload.facts().getLast().name());
+    return toIds(family, model.createPeakSampler(family, selector, clientIndex));
+  }
+
+  private static IndexSampler toIds(Family family, IndexSampler indexes) {
     return drawNumber -> family.firstId() + indexes.sampleIndex(drawNumber);
   }
 }

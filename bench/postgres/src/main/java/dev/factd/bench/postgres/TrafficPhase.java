@@ -89,9 +89,7 @@ final class TrafficPhase {
   private void scheduleWrites() throws InterruptedException {
     List<OpenLoop.Schedule> schedules = new ArrayList<>();
     for (Workload.Writes writes : workload.writes()) {
-      IndexSampler records =
-          baseline.graph.createIdSampler(
-              writes.to(), writes.selector(), "writes " + schedules.size());
+      IndexSampler records = baseline.graph.createWriteSampler(schedules.size());
       schedules.add(
           new OpenLoop.Schedule(
               startNanos,
