@@ -24,7 +24,7 @@ No other race was found in the tables, their snapshots, the segment cache or the
 | Gap | Verdict |
 | --- | --- |
 | Voters with empty disks found a second log. | It could give wrong answers: learners would go on serving the old state at a higher revision. Founding now needs an empty log on every founding node, so a new cluster starts only once all of them run. If every founding node is empty, nothing tells that from a new cluster; `--address` prevents it. A single voter still trusts its disk. |
-| A compare-and-set on a shared revision overwrites the other write unseen. | A lost update. The response now has `is_overwritten`, also for a retry. Two revisions for one group were rejected: the second may not commit. A client that ignores the flag still has the problem. |
+| A compare-and-set on a shared revision overwrites the other write unseen. | A lost update. The response now has `is_overwritten`, also for a retry. Two revisions for one group were rejected: the second may not commit. See late-attempts.md for the later fix. |
 | A damaged snapshot on a leader blocks downloads. | No wrong answer, but the group stayed one replica short. Stopping the leader was rejected: its restart discards its log while another replica is empty. It now writes a new snapshot from memory. |
 | Unread responses are bounded for each stream only. | It could exhaust the heap, and lose nothing. Streams now share a budget. |
 
@@ -53,12 +53,12 @@ Another reviewer who wrote none of the code checked the last two changes to faul
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
 | No test had two keys with one hash. A write with both was acknowledged, and the second replaced the first. A condition on one key used the other's version. | A collision search found a pair in 2 s of CPU time, and `HashCollisionTest` failed twice. | Both are fixed. |
-| A redefinition of the second key of such a pair is acknowledged and creates nothing, although the manual promised `HASH_COLLISION`. | Reading; `HashCollisionTest` shows that the first fact keeps its value. | Documented. The root group does not know first definitions, so it cannot refuse the write. |
+| A redefinition of the second key of such a pair is acknowledged and creates nothing, although the manual promised `HASH_COLLISION`. | Reading; `HashCollisionTest` shows that the first fact keeps its value. | Fixed later: see late-attempts.md. |
 | The mutation of rule 10 no longer applied. The trusted-disk mutation inserted its line above the constructor's assignments, and survived. | `simulation/mutations/run`, which `bin/test` does not include. | Both are updated. All 20 are caught within 228 seeds. |
 | Nothing asserted the effect of `max_hold_ms`, hold policies or the server's repair priorities. | A search of the tests. | `CoalescingTest` and `PriorityTest` do, and found no bug. The remaining gaps are in `docs/guarantees.md`. |
 
 ## Left
 
-- Unary gRPC responses, of up to 64 MiB each, have no common bound. Neither have subscriptions, hold policies and function names.
-- An `explain` or an input's closure above 64 MiB is dropped between nodes, and ends as a timeout or a stale fact.
+- Function names have no bound.
+- An input's closure above 64 MiB is dropped between nodes, and its dependent stays stale.
 - A replaced off-heap table is freed only when the garbage collector finds its owner, and off-heap use triggers no collection.

@@ -56,7 +56,9 @@ public final class Publisher {
     boolean isIdle = state == null;
     if (state == null) {
       if (activeKeys.size() >= maxPendingCount) {
-        return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
+        FactdException error = Failures.createQueueFull(maxPendingCount);
+        failure.compareAndSet(null, error);
+        return CompletableFuture.failedFuture(error);
       }
       state = new KeyState();
       activeKeys.put(key, state);

@@ -195,6 +195,20 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void publisherFlushReportsAValueThatTheKeyLimitRefused() {
+    cluster.writes.setHandler(
+        exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
+    Publisher publisher =
+        connectClient(cluster.getOptions(0).withMaxPendingCount(1)).createPublisher();
+    // The lock keeps the first key active.
+    synchronized (publisher) {
+      var unused = publisher.publish("rate", VALUE);
+      assertThat(publisher.publish("fee", VALUE)).isCompletedExceptionally();
+    }
+    assertThatThrownBy(publisher::flush).hasMessageContaining("maxPendingCount");
+  }
+
+  @Test
   void publisherFlushReportsAnEarlierFailure() {
     cluster.writes.setHandler(
         exchange -> respond(exchange, createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT)));

@@ -63,6 +63,11 @@ final class Server {
   void run() throws IOException, GeneralSecurityException, InterruptedException {
     try (DataDirectory directory =
         DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId)) {
+      if (credentials != null) {
+        DataDirectory.markSecured(directory.getPath());
+      } else if (!options.isInsecure) {
+        directory.checkIsNotSecured();
+      }
       EventLoops loops = new EventLoops();
       PeerTransport transport = createTransport(loops);
       RaftConsensus consensus =

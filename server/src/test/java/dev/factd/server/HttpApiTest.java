@@ -115,7 +115,9 @@ final class HttpApiTest {
     assertThat(refusal.body()).contains("\"code\":\"NOT_FOUND\"", "audit does not exist");
     // The first heartbeat starts the stream, and a later error is an event.
     assertThat(refusal.statusCode()).isEqualTo(refusal.body().contains("event: error") ? 200 : 404);
+    long abandonedId = sendJson(200, "POST", "/v1/request-ids", "").get("request_id").asLong();
     sendJson(200, "PUT", "/v1/subscriptions/audit?prefix=audit/", "");
+    sendJson(200, "DELETE", "/v1/subscriptions/audit?request_id=" + abandonedId, "");
     int factCount = 20;
     for (int index = 0; index < factCount; index++) {
       sendJson(200, "PUT", "/v1/facts/audit/" + index, "{'function':'copy','parameters':'a'}");

@@ -7,10 +7,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.server.security.NodeCredentials;
 import dev.factd.transport.PeerTls;
 import dev.factd.transport.PeerTransport;
@@ -173,6 +177,7 @@ final class SecureClusterTest {
     "POST, /v1/lookup, reader",
     "PUT, /v1/subscriptions/a, subscriber",
     "DELETE, /v1/subscriptions/a, subscriber",
+    "POST, /v1/request-ids, subscriber",
     "GET, /v1/notices/a, subscriber",
     "POST, /v1/acknowledgements/a, subscriber",
     "GET, /v1/topology, reader",
@@ -246,6 +251,16 @@ final class SecureClusterTest {
     LookupRequest lookup = LookupRequest.newBuilder().addKeys("a").build();
     call.write(lookup);
     assertThat(call.read().getResultsCount()).isEqualTo(1);
+    // This lookup waits for a fact without a worker, so its result follows no further request.
+    var writer = FactdGrpc.newBlockingV2Stub(addToken(cluster.readToken("writer")));
+    writer.define(
+        DefineRequest.newBuilder()
+            .addDefinitions(Definition.newBuilder().setKey("waiting").setFunction("absent"))
+            .build());
+    var waitingCall = FactdGrpc.newBlockingV2Stub(addToken(token)).streamLookups();
+    waitingCall.write(
+        lookup.toBuilder().addKeys("waiting").setWaitMs(Limits.MAX_WAIT_MILLIS).build());
+    assertThat(waitingCall.read().getResultsCount()).isEqualTo(1);
     try (Stream<String> lines =
         cluster.openStream(createRequest("subscriber-temporary", "GET", "/v1/notices/none"))) {
       Files.delete(file);
@@ -259,6 +274,9 @@ final class SecureClusterTest {
                     == Status.Code.UNAUTHENTICATED);
     call.write(lookup);
     assertThatThrownBy(call::read).hasMessageStartingWith("UNAUTHENTICATED");
+    writer.write(
+        WriteRequest.newBuilder().addChanges(Change.newBuilder().setDeleteFact("waiting")).build());
+    assertThatThrownBy(waitingCall::read).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test

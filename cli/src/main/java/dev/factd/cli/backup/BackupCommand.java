@@ -72,7 +72,8 @@ public final class BackupCommand {
         Topology topology = client.getTopology();
         try (CaptureDownload download = new CaptureDownload(options, topology)) {
           download.downloadAll(backup);
-          return backup.completeBackup(topology.getShardsCount(), creationTime);
+          return backup.completeBackup(
+              topology.getShardsCount(), creationTime, options.token() != null);
         } catch (RetryableException | BackupDirectory.CaptureConflictException e) {
           if (retryCount == 0) {
             throw e;

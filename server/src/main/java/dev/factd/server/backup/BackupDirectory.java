@@ -83,14 +83,15 @@ public final class BackupDirectory {
   }
 
   /** Syncs and verifies the downloaded captures, and only then writes the manifest. */
-  public BackupSummary completeBackup(int shardCount, Instant creationTime) throws IOException {
+  public BackupSummary completeBackup(int shardCount, Instant creationTime, boolean wasSecured)
+      throws IOException {
     Map<String, Manifest.FileDigest> files = new TreeMap<>();
     addFile(resolveRootFile(), files);
     for (int shard = 0; shard < shardCount; shard++) {
       addFile(resolveShardFile(shard), files);
     }
     Manifest manifest =
-        new Manifest(DataDirectory.FORMAT_VERSION, creationTime.toEpochMilli(), files);
+        new Manifest(DataDirectory.FORMAT_VERSION, creationTime.toEpochMilli(), wasSecured, files);
     try {
       BackupSummary summary = readContents(manifest).summary();
       manifest.writeManifest(path);

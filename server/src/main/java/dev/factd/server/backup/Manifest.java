@@ -18,9 +18,11 @@ import java.util.Map;
  * The file that completes a backup.
  *
  * @param creationTimeMillis since 1970, on the clock of the host that wrote the backup
+ * @param wasSecured whether the cluster required TLS and tokens
  * @param files by name
  */
-record Manifest(int formatVersion, long creationTimeMillis, Map<String, FileDigest> files) {
+record Manifest(
+    int formatVersion, long creationTimeMillis, boolean wasSecured, Map<String, FileDigest> files) {
   private static final String FILE_NAME = "manifest.json";
   private static final JsonMapper MAPPER =
       JsonMapper.builder()

@@ -69,6 +69,9 @@ public final class Restorer {
     for (NodeInfo node : nodes) {
       DataDirectory.createPrivateDirectory(resolveDataDirectory(node.getId()));
       new LayoutFile(resolveDataDirectory(node.getId())).writeLayout(layout);
+      if (contents.manifest().wasSecured()) {
+        DataDirectory.markSecured(resolveDataDirectory(node.getId()));
+      }
     }
     writeGroup(
         LeaderDirectory.ROOT_GROUP,

@@ -74,7 +74,7 @@ public final class ServerOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "The shard count of a new cluster. Default: 2 for each node.")
+      description = "The shard count of a new cluster. Default: 4 for each node.")
   @Nullable Integer shardCount;
 
   @Option(
@@ -155,8 +155,9 @@ public final class ServerOptions {
 
   @Option(
       names = "--insecure",
-      description = "Permits listening beyond loopback without TLS and tokens.")
-  boolean isInsecure;
+      description =
+          "Permits listening beyond loopback, or serving secured data, without TLS and tokens.")
+  public boolean isInsecure;
 
   @Option(
       names = "--trust-disk",

@@ -35,6 +35,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private final ServerCallStreamObserver<R> call;
   private final ScheduledExecutorService loop;
   private final ResponseBudget budget;
+  private final Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
   private final ToIntFunction<Q> countExpectedResults;
   private final ToIntFunction<R> countResults;
   private final Queue<R> submittedResponses = new ConcurrentLinkedQueue<>();
@@ -81,7 +82,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     call.setOnCancelHandler(this::closeSession);
     // An interceptor closes the call after a malformed request.
     call.setOnCloseHandler(this::closeSession);
-    Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
+
     Session<Q> openedSession = sessionFactory.apply(this);
     session = openedSession;
     readNextRequest();
@@ -89,11 +90,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       @Override
       public void onNext(Q request) {
         isReadPending = false;
-        try {
-          grant.checkNotRevoked();
-        } catch (AccessDeniedException e) {
-          closeWithStatus(AuthorizationInterceptor.toStatus(e));
-        }
+        closeIfRevoked();
         if (!isClosed) {
           outstandingResultCount += countExpectedResults.applyAsInt(request);
           openedSession.receiveRequest(request);
@@ -193,7 +190,16 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     }
   }
 
+  private void closeIfRevoked() {
+    try {
+      grant.checkNotRevoked();
+    } catch (AccessDeniedException e) {
+      closeWithStatus(AuthorizationInterceptor.toStatus(e));
+    }
+  }
+
   private void sendUnsentResponses() {
+    closeIfRevoked(); // A worker or consumer receives data without sending a request.
     while (!unsentResponses.isEmpty() && call.isReady()) {
       R response = mergeUnsentResponses();
       outstandingResultCount -= countResults.applyAsInt(response);

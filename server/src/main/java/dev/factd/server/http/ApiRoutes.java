@@ -63,8 +63,19 @@ final class ApiRoutes {
         new Route(
             "GET", "/v1/facts", READER, List.of("shard", "prefix", "cursor"), this::scanFacts),
         new Route("GET", "/v1/explain/", READER, this::explainFact),
-        new Route("PUT", "/v1/subscriptions/", SUBSCRIBER, List.of("prefix"), this::subscribe),
-        new Route("DELETE", "/v1/subscriptions/", SUBSCRIBER, this::unsubscribe),
+        new Route(
+            "PUT",
+            "/v1/subscriptions/",
+            SUBSCRIBER,
+            List.of("prefix", "request_id"),
+            this::subscribe),
+        new Route(
+            "DELETE", "/v1/subscriptions/", SUBSCRIBER, List.of("request_id"), this::unsubscribe),
+        new Route(
+            "POST",
+            "/v1/request-ids",
+            SUBSCRIBER,
+            call -> sendResult(call, node.createRequestId())),
         new Route("POST", "/v1/write", WRITER, this::writeBatch),
         new Route("POST", "/v1/get", READER, this::getBatch),
         new Route("POST", "/v1/define", WRITER, this::defineBatch),
@@ -197,8 +208,8 @@ final class ApiRoutes {
   }
 
   private void unsubscribe(HttpCall call) throws IOException {
-    sendResult(
-        call, node.unsubscribe(UnsubscribeRequest.newBuilder().setName(call.getKey()).build()));
+    UnsubscribeRequest.Builder request = UnsubscribeRequest.newBuilder().setName(call.getKey());
+    sendResult(call, node.unsubscribe(call.mergeParameters(request).build()));
   }
 
   private static void sendResult(HttpCall call, CompletableFuture<? extends Message> result)

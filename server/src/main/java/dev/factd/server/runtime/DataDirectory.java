@@ -23,6 +23,7 @@ public final class DataDirectory implements Closeable {
 
   private static final String IDENTITY_FILE = "node.properties";
   private static final String TEMPORARY_IDENTITY_FILE = IDENTITY_FILE + ".tmp";
+  private static final String SECURED_FILE = "secured";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
       Set.of(LOCK_FILE, TEMPORARY_IDENTITY_FILE, "lost+found");
@@ -39,8 +40,8 @@ public final class DataDirectory implements Closeable {
   public static DataDirectory open(Path directory, int nodeId, String clusterId)
       throws IOException {
     Path path = directory.toAbsolutePath().normalize();
-    createPrivateDirectory(path);
     checkHasNoForeignFiles(path);
+    createPrivateDirectory(path);
     DataDirectory result =
         new DataDirectory(path, FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE));
     try {
@@ -52,11 +53,24 @@ public final class DataDirectory implements Closeable {
     return result;
   }
 
-  /** Creates {@code path}, with access for its owner only, unless it exists. */
+  /** Creates {@code path} unless it exists, and gives access to its owner only. */
   public static void createPrivateDirectory(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      Files.createDirectories(path);
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    Files.createDirectories(path);
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Records that the data in {@code path} has been served only with TLS and tokens. */
+  public static void markSecured(Path path) throws IOException {
+    Files.write(path.resolve(SECURED_FILE), new byte[0]);
+    syncFile(path);
+  }
+
+  /** Keeps a forgotten option from opening secured data to every local user. */
+  public void checkIsNotSecured() throws IOException {
+    if (Files.exists(path.resolve(SECURED_FILE))) {
+      throw new IOException(
+          "data directory %s belongs to a cluster with TLS and tokens; pass --security-directory or --insecure"
+              .formatted(path));
     }
   }
 
@@ -100,7 +114,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private static void checkHasNoForeignFiles(Path path) throws IOException {
-    if (Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (!Files.exists(path) || Files.exists(path.resolve(IDENTITY_FILE))) {
       return;
     }
     for (Path file : listFiles(path)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,14 @@ final class DataDirectoryTest {
       assertThat(second.getScratchDirectory()).isEmptyDirectory();
       assertThat(second.getPath().resolve("log")).exists();
     }
+  }
+
+  @Test
+  void makesAnExistingDirectoryPrivate() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    DataDirectory.open(directory, 1, "prices").close();
+    assertThat(Files.getPosixFilePermissions(directory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Slots;
 import dev.factd.server.backup.BackupDirectory;
+import dev.factd.server.runtime.DataDirectory;
 import dev.factd.systemtests.cli.CommandResult;
 import dev.factd.worker.Worker;
 import java.io.IOException;
@@ -139,7 +140,7 @@ class BackupFilesTest {
     Path file = backup.resolve("shard-0.zst");
     byte[] original = Files.readAllBytes(file);
     Files.write(file, flipBit(original, original.length / 2));
-    assertThatThrownBy(() -> new BackupDirectory(backup).completeBackup(2, Instant.now()))
+    assertThatThrownBy(() -> new BackupDirectory(backup).completeBackup(2, Instant.now(), false))
         .hasMessageContaining("shard-0.zst is damaged");
   }
 
@@ -167,8 +168,24 @@ class BackupFilesTest {
   }
 
   @Test
+  void restoreOfASecuredClusterStaysSecured() throws IOException {
+    new BackupDirectory(backup).completeBackup(2, Instant.EPOCH, true);
+    String clusterId =
+        runRestore(backup, directory.resolve("data"), NODES)
+            .assertStatus(0)
+            .parseJson()
+            .get("cluster_id")
+            .asText();
+
+    try (DataDirectory restored =
+        DataDirectory.open(directory.resolve("data/node-0"), 0, clusterId)) {
+      assertThatThrownBy(restored::checkIsNotSecured).hasMessageContaining("--security-directory");
+    }
+  }
+
+  @Test
   void restoreRefusesAClockThatIsBehindTheBackup() throws IOException {
-    new BackupDirectory(backup).completeBackup(2, Instant.now().plus(Duration.ofDays(1)));
+    new BackupDirectory(backup).completeBackup(2, Instant.now().plus(Duration.ofDays(1)), false);
     assertThat(runRestore(backup, directory.resolve("data"), NODES).assertStatus(1).error())
         .contains("is behind the backup");
   }
@@ -247,7 +264,7 @@ class BackupFilesTest {
     Files.copy(backups.resolve(firstShard, "shard-0.zst"), combined.resolve("shard-0.zst"));
     Files.copy(backups.resolve(secondShard, "shard-1.zst"), combined.resolve("shard-1.zst"));
     Files.copy(backups.resolve(root, "root.zst"), combined.resolve("root.zst"));
-    new BackupDirectory(combined).completeBackup(2, Instant.now());
+    new BackupDirectory(combined).completeBackup(2, Instant.now(), false);
     return combined;
   }
 

@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
+import dev.factd.cli.Main;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
+import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.systemtests.cli.CommandResult;
@@ -61,7 +63,7 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void nodeJoinsASecuredCluster() throws Exception {
+  void nodeJoinsASecuredClusterAndStaysSecured() throws Exception {
     int basePort = LocalCluster.findFreeBasePort(2);
     Path credentials = directory.resolve("credentials");
     generateCredentials(credentials, LocalCluster.formatNodeAddresses(basePort, 1));
@@ -90,6 +92,16 @@ class ClusterIdentityTest {
               "--endpoints=" + joined.getEndpoint(),
               "--token-file=" + credentials.resolve("reader.token"));
       assertThat(plaintext.assertStatus(ExitStatus.INVALID_INPUT).error()).contains("--ca-file");
+
+      joined.kill();
+      try (JavaProcess unsecured =
+          JavaProcess.builder(Main.class.getName(), directory.resolve("unsecured.log"))
+              .addArguments("server", "--node-id=1", "--address=" + joined.getAddress())
+              .addArguments("--data-directory=" + joined.getDataDirectory())
+              .start()) {
+        assertThat(unsecured.waitForExit(TIMEOUT)).isTrue();
+        assertThat(unsecured.readLogTail()).contains("pass --security-directory");
+      }
     }
   }
 

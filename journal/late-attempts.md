@@ -1,0 +1,46 @@
+# Late attempts, shared revisions and cluster identity
+
+These faults were found by reading, and were first only documented. Nothing here was chosen by measurement.
+
+## Abandoned attempts of Define, Subscribe and Unsubscribe
+
+The SDK repeats a call on another node. The first attempt may sit in a paused node, and apply after a later delete.
+
+| Option | Verdict |
+| --- | --- |
+| A replicated history of request ids in each shard | It stops the copy of an answered call, but not a call that timed out and never applied. |
+| The client's cached revision as a fence | A define after another client's delete would be ignored, or need a retry that applies twice. |
+| A fresh revision for each call | Chosen, at one more round trip. A define that finds a later tombstone is ordered before that delete. |
+
+Subscriptions have no tombstones in the root log, so their id is the revision of an empty write, and the highest id of a name wins
+in every shard. Both fences expire, with the sweep or after 4,096 other names. The SDK then gets a new one.
+
+## Compare-and-set on a shared revision
+
+Coalesced writes share one revision, which is also the winner's version. No single number serves an overwritten write: a condition
+needs one that differs from the version, and a wait for a notice needs one that is no lower. The revision minus 1 makes an old notice
+look current, and a later revision may never get a notice. So the response has both `revision` and `version`. The version of an
+overwritten write is 1, because 0 would match after a delete.
+
+The simulation's oracle now uses that: a put that owns its version is the only candidate value. Before, it could not recompute 0.6 to
+0.8% of the commits of 900 seeds.
+
+## Definitions
+
+- A new shard leader whose evidence table lagged saw a redefinition but not the delete after it, and created the fact again. It now
+  defers creations, and its sweep, until its first barrier.
+- The root group cannot refuse a redefinition whose hash collides with a first definition, so the node asks the shard's leader before
+  the write, and again after it for a concurrent define. A redefinition therefore needs that leader.
+- That check lets a client's later invalidation overtake its redefinition, which the retry history then skipped as superseded. A retry
+  could already cause this. An invalidation no longer supersedes anything.
+
+## Subscriptions after a restore
+
+A backup cannot name later subscriptions. A flag for "this subscriber is new" was rejected, because a program that subscribes at each
+start would always set it. Every name must be unsubscribed once instead.
+
+## A second founding
+
+Empty founding nodes cannot know that a cluster existed. The first root leader chooses a uid, which peers compare in the handshake
+and clients send in a header. An empty founding node refuses other nodes that have a uid: it could otherwise found a log and also
+take entries of the old one. A restore keeps the uid, so that running clients continue.
