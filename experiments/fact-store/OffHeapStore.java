@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 
-/** The product's table, saved as the product saves it: one zstd stream at level 1. */
+/** The product's table, saved as one zstd stream at level 1. */
 final class OffHeapStore implements Store {
   private static final int BUFFER_BYTES = 128 << 10;
 

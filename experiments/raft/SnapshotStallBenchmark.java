@@ -29,6 +29,8 @@ public final class SnapshotStallBenchmark {
     SnapshotDirectory snapshots = new SnapshotDirectory(LogWriter.DISK, directory.resolve("state"));
     byte[] chunk = new byte[CHUNK_BYTES];
     new Random(1).nextBytes(chunk);
+    // Loads the classes of the write path.
+    Phase.measure(Duration.ofMillis(500), 1, _ -> log.appendEntry(new byte[1]), () -> {});
     System.out.println("alone: " + measureAppends(log));
     AtomicLong snapshotIndex = new AtomicLong();
     Phase.Operation saveSnapshot =

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 public final class Disk {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
+  private static final long SHRINK_STEP_BYTES = 4 << 20;
+
   /** An operation that may fail with a disk error. */
   interface Operation {
     void run() throws IOException;
@@ -108,6 +110,25 @@ public final class Disk {
   static void deleteDurably(Path file) throws IOException {
     Files.delete(file);
     syncParent(file);
+  }
+
+  /**
+   * Durably deletes {@code file}, whose readers can go on, and returns the operation that frees its
+   * blocks. That operation works in steps: with online discard, freeing 256 MiB at once delays
+   * every sync on the disk by 40 ms. See journal/raft-log-store.md.
+   */
+  static Operation unlinkFile(Path file) throws IOException {
+    boolean hasOtherLink = (int) Files.getAttribute(file, "unix:nlink") > 1;
+    FileChannel channel = FileChannel.open(file, WRITE);
+    deleteDurably(file);
+    return () -> {
+      try (channel) {
+        for (long size = channel.size(); size > SHRINK_STEP_BYTES && !hasOtherLink; ) {
+          size -= SHRINK_STEP_BYTES;
+          channel.truncate(size).force(false);
+        }
+      }
+    };
   }
 
   static void createDirectoriesDurably(Path directory) throws IOException {

@@ -30,11 +30,15 @@ public final class SegmentLogStorage implements LogStorage {
 
   /**
    * A deleted segment stays open this long. SOFAJRaft checks an index and reads its entry without a
-   * common lock, and takes a missing entry for a disk error. The delay also moves the cost of
-   * freeing the blocks off the disk thread.
+   * common lock, and takes a missing entry for a disk error. One thread frees the blocks of all
+   * logs, so that the syncs of the disk can alternate with it.
    */
   private static final Executor DELAYED_CLOSER =
-      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, DELETER);
+      CompletableFuture.delayedExecutor(
+          5,
+          TimeUnit.SECONDS,
+          Executors.newSingleThreadExecutor(
+              Thread.ofPlatform().daemon().name("raft-free").factory()));
 
   private final Disk disk;
   private final Path directory;
@@ -187,8 +191,15 @@ public final class SegmentLogStorage implements LogStorage {
   }
 
   private boolean deleteFirstSegment(Segment segment) {
-    DELAYED_CLOSER.execute(() -> closeSegment(segment));
-    return disk.runOrReport(() -> Disk.deleteDurably(segment.getFile()));
+    return disk.runOrReport(
+        () -> {
+          Disk.Operation freeBlocks = Disk.unlinkFile(segment.getFile());
+          DELAYED_CLOSER.execute(
+              () -> {
+                closeSegment(segment);
+                disk.runOrReport(freeBlocks);
+              });
+        });
   }
 
   @Override

@@ -54,7 +54,8 @@ public final class SnapshotDirectory {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       return Disk.readFully(
           path, channel, offset, Math.clamp(channel.size() - offset, 0, maxBytes));
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException | DamagedDataException _) {
+      // A deleted file shrinks while it is open.
       return null;
     }
   }
@@ -88,7 +89,7 @@ public final class SnapshotDirectory {
     current =
         new SnapshotFile(path, file.meta(), file.fileBytes(), file.rawBytes(), file.checksum());
     for (Path supersededFile : listSupersededFiles(path)) {
-      Files.delete(supersededFile);
+      Disk.unlinkFile(supersededFile).run();
     }
   }
 

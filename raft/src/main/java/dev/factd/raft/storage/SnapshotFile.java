@@ -32,10 +32,12 @@ public record SnapshotFile(
   private static final int META_OFFSET = FileFormat.PREAMBLE_BYTES + Integer.BYTES;
   private static final int TRAILER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int BUFFER_BYTES = 128 << 10;
-  private static final int COMPRESSION_LEVEL = 1;
+
+  /** Takes a third of the CPU time of level 1, for 9% more bytes. See journal/raft-log-store.md. */
+  private static final int COMPRESSION_LEVEL = -5;
 
   /** Bounds the dirty pages that an fdatasync of the log may have to wait for. */
-  static final long SYNC_INTERVAL_BYTES = 8 << 20;
+  static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
   /** Produces the uncompressed state. */
   public interface StateWriter {
