@@ -25,6 +25,10 @@ import java.util.concurrent.TimeoutException;
  */
 final class FaultScheduler {
   private static final int MAX_NODE_FAULT_COUNT = 2;
+
+  // On a slow machine, saving the data directories can outlast the window. At most three fault
+  // types leave every node running and connected, so four draws include a node fault.
+  private static final int MIN_DRAW_COUNT = 4;
   private static final long MAX_GAP_MILLIS = 4_000;
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
@@ -54,7 +58,7 @@ final class FaultScheduler {
     SplittableRandom random = new SplittableRandom(run.getGraph().deriveSeed("faults"));
     List<FaultType> remainingTypes = new ArrayList<>();
     List<Future<?>> threads = new ArrayList<>();
-    while (true) {
+    for (int drawCount = 0; ; drawCount++) {
       if (remainingTypes.isEmpty()) {
         remainingTypes.addAll(types);
         Collections.shuffle(remainingTypes, random);
@@ -65,7 +69,7 @@ final class FaultScheduler {
         permit.acquire();
       }
       Thread.sleep(random.nextLong(MAX_GAP_MILLIS));
-      if (System.nanoTime() >= run.getWindow().endNanos()) {
+      if (drawCount >= MIN_DRAW_COUNT && System.nanoTime() >= run.getWindow().endNanos()) {
         break;
       }
       if (type == FaultType.SHARD_IN_MINORITY && FaultInjector.listMinorityShards(run).isEmpty()) {

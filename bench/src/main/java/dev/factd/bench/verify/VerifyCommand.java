@@ -51,7 +51,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
-      description = "How long faults are started. Default: 120.")
+      description = "How long faults are started. At least four are drawn. Default: 120.")
   private double durationSeconds = 120;
 
   @Option(

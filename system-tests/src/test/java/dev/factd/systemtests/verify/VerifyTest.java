@@ -39,6 +39,23 @@ class VerifyTest {
   }
 
   @Test
+  void injectsNodeFaultsAfterAWindowThatIsTooShort(@TempDir Path directory) throws IOException {
+    Path reportFile = directory.resolve("report.json");
+
+    int exitStatus =
+        runCommand(
+            "verify",
+            "--seed=1",
+            "--duration=1",
+            "--faults=pause_node",
+            "--report=" + reportFile,
+            "--work-directory=" + directory);
+
+    assertThat(exitStatus).as("exit status; output:%n%s", output).isZero();
+    assertThat(new ObjectMapper().readTree(reportFile.toFile()).get("faults")).hasSize(4);
+  }
+
+  @Test
   void rejectsMoreReplicasThanNodes() {
     assertThat(runCommand("verify", "--seed=1", "--nodes=3", "--replicas=5")).isEqualTo(2);
     assertThat(output.toString()).contains("--replicas must be 3 or the node count (3), but is 5");
