@@ -14,10 +14,13 @@ import dev.factd.client.RetryableException;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.launcher.PortReservation;
 import dev.factd.systemtests.cli.CommandResult;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +33,9 @@ class ClusterIdentityTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("1.25");
 
   @TempDir Path directory;
+  @AutoClose private final PortReservation ports = PortReservation.reserveAny(2);
+
+  ClusterIdentityTest() throws IOException {}
 
   @Test
   void clusterThatIsFoundedAgainRefusesOldNodesAndClients() throws Exception {
@@ -64,7 +70,7 @@ class ClusterIdentityTest {
 
   @Test
   void nodeJoinsASecuredClusterAndStaysSecured() throws Exception {
-    int basePort = LocalCluster.findFreeBasePort(2);
+    int basePort = ports.getBasePort();
     Path credentials = directory.resolve("credentials");
     generateCredentials(credentials, LocalCluster.formatNodeAddresses(basePort, 1));
     try (LocalCluster cluster =
