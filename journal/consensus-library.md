@@ -26,7 +26,7 @@ our contract showed what had to be replaced.
 | Snapshot storage | No checksum; a failed transfer deletes the partial copy, so `filterBeforeCopyRemote` resumes only after a crash; the sender grows its buffer 1 KB at a time; a throttled request waits 1 s. | One checksummed zstd file, pulled in 1 MiB chunks and resumed by offset. Keep-alives replace a 5-minute timeout. |
 | Log store | See [raft-log-store.md](raft-log-store.md). | Segment files. |
 
-The cost: `RaftNode` reads eight private fields and calls four private methods. An upgrade of SOFAJRaft
+The cost: `RaftNode` reads nine private fields and calls four private methods. An upgrade of SOFAJRaft
 must recheck that one class. A fork would have needed no reflection, but 85,000 lines in the repository.
 
 ## Measurements
@@ -44,8 +44,8 @@ is from `append` to `applyEntry`, in the worst process. The state machine is emp
 | 1, 32 MB, 4 | 224-246 MB/s | 538-564 / 633-855 | 590-968 | 0.8 |
 | 13, idle | | | | 0.11-0.16 |
 
-In each of these runs every group had one election, and the preferred node won it. The sync takes about
-0.15 ms of the 1.1 ms; the rest is mostly ten thread hand-offs, which would be the next thing to cut.
+In each of these runs every group had one election, and the preferred node won it. These figures
+precede the changes under [Thread hops](#thread-hops).
 A group has four threads. Idle CPU was 0.14-0.24 cores with 100 ms heartbeats; they are now 200 ms.
 
 Failover of the five groups that a node leads, until `onLeaderStart` on another node:
@@ -54,6 +54,58 @@ Failover of the five groups that a node leads, until `onLeaderStart` on another 
 | --- | --- |
 | SIGSTOP | 1,005-1,033 ms; at a load average of 100, 1,037-1,182 ms (3 runs) |
 | SIGKILL | 107-217 ms (4 runs), of which 71-153 ms pass before the peers see a refused connection |
+
+## Thread hops
+
+The sync took 0.15 to 0.4 ms of a 1.1 ms commit, and a round trip 0.085 ms. The rest was hand-offs between threads. Those in bold are gone:
+
+| Step | Threads woken |
+| --- | --- |
+| The leader sends | group, **callback pool** (one for each follower), I/O; and its own disk thread |
+| A follower stores | I/O, **group**, disk, I/O |
+| The leader commits | I/O, **group**, FSMCaller, shard |
+| A follower applies | the leader's I/O, I/O, **group**, FSMCaller, shard |
+
+A commit waited for 11 hops in turn, and now for 8.
+
+- **`GroupPool`:** the appending thread runs the tasks that SOFAJRaft submits to wake its replicators.
+- **`GroupThread.tryRunInline`:** the I/O thread handles entries, acknowledgements and commit notices while the group thread is idle.
+  It leaves to that thread whatever may block: a new term, a follower that lags, a full apply queue or a held lock.
+
+`run.py 1 1000 1`, three windows of one run each, with the machine's other cores and its disk busy. Wake-ups are the voluntary context
+switches of all three processes.
+
+| Variant | Wake-ups per entry | Leader p50 ms | Follower p50 ms |
+| --- | --- | --- | --- |
+| Neither | 33.4-33.6 | 1.04-1.12 | 1.33-1.42 |
+| `GroupPool` alone | 30.8-31.3 | 0.92-1.08 | 1.22-1.46 |
+| `tryRunInline` alone | 28.0-28.4 | 0.91-0.92 | 1.16-1.18 |
+| Both | 26.3-26.5 | 0.81-0.94 | 1.04-1.22 |
+
+Three alternating runs on an otherwise idle machine, neither against both, with one entry in flight for each group:
+
+| Groups, entry size | Rate | Wake-ups per entry | Leader p50 ms | Cores per node |
+| --- | --- | --- | --- | --- |
+| 1, 1 KB, neither | 1,120-1,448/s | 32.5-33.8 | 0.66-0.83 | 0.62-0.82 |
+| 1, 1 KB, both | 1,412-1,567/s | 25.4-26.9 | 0.60-0.64 | 0.58-0.69 |
+| 12, 1 KB, neither | 7,158-7,670/s | 26.0-26.8 | 1.56-1.65 | 2.86-2.88 |
+| 12, 1 KB, both | 7,040-7,455/s | 18.9-19.7 | 1.58-1.68 | 2.33-2.59 |
+| 12, 125 KB, neither | 238-271 MB/s | 35.4-37.7 | 5.0-5.8 | 1.85-2.77 |
+| 12, 125 KB, both | 258-286 MB/s | 26.4-28.5 | 4.7-5.5 | 1.67-2.24 |
+
+With 12 groups the gain is CPU time only. The latency did not fall, probably because three nodes share one disk.
+
+The other hops stay. The shard thread would block on the node's lock if it appended itself. The disk thread cannot write to a Netty
+socket, and removing the FSMCaller thread means replacing SOFAJRaft's apply loop. Threads that wait for the disk account for several wake-ups more.
+
+A byte is copied 4 times for each follower on the leader (request, frame, direct buffer, socket), 3 times on a follower (socket, frame,
+entry), and twice more into each log. In a profile of peak commits the copies outside the kernel took under 1% of the servers' CPU time,
+so they stay.
+
+## Elections under load
+
+`election_count` in the benchmark's report is the increase of all groups' terms. `factd bench --peak` on `fulwood-small.json`, on
+14 cores that other work also used (load average 100), had 0.
 
 ## Wrong guesses and bugs
 

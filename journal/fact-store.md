@@ -36,7 +36,7 @@ and its disk busy. CPU time includes key generation and the check. Ranges span t
 ## Decision
 
 The off-heap table stays. RocksDB alone misses the target for lookups per CPU-second, and a million commits a second
-would take 11 to 22 cores on each replica. The table's commit figure leaves out snapshots (zstd level 1 here). With one snapshot for each overwrite
+would take 11 to 22 cores on each replica. The table's commit figure leaves out snapshots (zstd level 1 here; the product's level is cheaper). With one snapshot for each overwrite
 of all records, they add 0.5 to 1.3 µs to its 0.3 to 0.5 µs, against 11 to 22 µs.
 
 What that gives up:

@@ -60,12 +60,13 @@ Another reviewer who wrote none of the code checked the last two changes to faul
 ## The libraries' sources
 
 A third reviewer, who wrote none of the code, read what `raft`, `transport` and the gRPC code assume against the sources of
-SOFAJRaft 1.4.1 and of grpc-java (1.85.0-SNAPSHOT, as 1.85.1 had no source jar). Nothing was found that loses data or gives a wrong answer.
+SOFAJRaft 1.4.1, Netty 4.2.21 and grpc-java (1.85.0-SNAPSHOT, as 1.85.1 had no source jar). Nothing was found that loses data or gives a wrong answer.
 
 | Finding | Outcome |
 | --- | --- |
 | `LogManagerImpl.setSnapshot` deletes the log only through the previous snapshot, so an idle group kept up to three times its state. | Fixed; see [raft-log-store.md](raft-log-store.md). `CompactionTest`. |
 | `truncatePrefix` runs on the thread that appends, and synced the directory once for each segment. | Segments are deleted in the background. `reset` and `shutdown` wait for that. |
+| Deleting a snapshot delayed the log's syncs by 40 ms. | Blocks are freed in steps. `DiskTest`. |
 | `CompletableFuture.delayedExecutor` ran the blocking close of a deleted segment in the common pool. | It has its own threads. |
 | gRPC limits neither the streams of a connection nor their sum of 8 MiB windows. | Left. A client without a valid token is refused at its headers. |
 | gRPC itself reports RESOURCE_EXHAUSTED for a response above the client's limit, which the SDK reads as "not applied". | Left. Responses to changes are far smaller than the limit. |
@@ -77,6 +78,8 @@ SOFAJRaft 1.4.1 and of grpc-java (1.85.0-SNAPSHOT, as 1.85.1 had no source jar).
 | No interrupt closes a shared `FileChannel`. | `cancel(true)` hits only timers, which hand their work to a pool. |
 | The blocking queues cannot deadlock. | A cycle needs both queues of 2,048 events full. Leaders and `SendWindow` keep far fewer in flight. |
 | A request's buffer is not reused while it waits in `SendWindow`. | It is recycled only in the response's callback. |
+| A refused connection differs from a timeout. | Netty's `ConnectTimeoutException` extends `ConnectException`, and `OutboundLink` excludes it. |
+| Small frames are not delayed, and a short timer does not spin. | `TCP_NODELAY` is Netty's default, and the selector rounds its timeout up. |
 | The SDK alone retries. | It calls `disableRetry`, and replaces a failed channel, whose backoff grows from 1 s to 120 s. |
 | Error descriptions fit the trailers. | 768 characters are at most 6,912 bytes when percent-encoded, of 8,192. |
 | A cancelled stream does not throw in `onNext`. | Only with a cancel handler, which `ResponseStream` and `BackupService` set. |
