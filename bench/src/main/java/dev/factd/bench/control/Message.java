@@ -121,6 +121,9 @@ public sealed interface Message {
   /** Why a recent lookup was refused, for the progress output. */
   record LookupFailure(String cause) implements Message {}
 
+  /** Whether the load generators must hold back further definitions. Repeated at each poll. */
+  record Backpressure(boolean isActive) implements Message {}
+
   /** A write was acknowledged with this revision. */
   record KnownRevision(long revision) implements Message {}
 

@@ -13,10 +13,12 @@ import dev.factd.client.FactdException;
 import dev.factd.client.PermanentException;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.LookupResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /**
@@ -26,6 +28,7 @@ import java.util.function.IntFunction;
 final class BulkRequests {
   private static final int MAX_DEFINE_ATTEMPT_COUNT = 5;
   private static final int ESTIMATED_HINT_BYTES = 40;
+  private static final Duration BACKPRESSURE_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final RoleContext context;
   private final Graph graph;
@@ -35,7 +38,8 @@ final class BulkRequests {
     graph = context.graph();
   }
 
-  long defineFacts(Message.DefineFacts request) throws InterruptedException, ExecutionException {
+  long defineFacts(Message.DefineFacts request, BooleanSupplier hasBackpressure)
+      throws InterruptedException, ExecutionException {
     Family family = graph.getFamily(request.family());
     IntFunction<int[]> hints =
         request.omitsInputHints()
@@ -45,12 +49,16 @@ final class BulkRequests {
       batches.processFamily(
           family,
           hints.apply(family.firstId()).length * ESTIMATED_HINT_BYTES,
-          (client, facts) ->
-              defineWithRetries(
-                  client,
-                  facts.stream()
-                      .map(fact -> createDefinition(family, fact, hints.apply(fact)))
-                      .toList()));
+          (client, facts) -> {
+            List<Definition> definitions =
+                facts.stream()
+                    .map(fact -> createDefinition(family, fact, hints.apply(fact)))
+                    .toList();
+            while (hasBackpressure.getAsBoolean()) {
+              Thread.sleep(BACKPRESSURE_POLL_INTERVAL);
+            }
+            defineWithRetries(client, definitions);
+          });
     }
     return 0;
   }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A participant's side of the control protocol. The calling thread executes requests, and a
@@ -25,6 +26,7 @@ final class Participant {
   private final boolean isRemote;
   private final Credentials credentials;
   private final RemoteKnowledge knowledge;
+  private final AtomicBoolean hasBackpressure = new AtomicBoolean();
   private final BlockingQueue<Message> requests =
       new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
 
@@ -58,7 +60,8 @@ final class Participant {
       while (!(request instanceof Message.Stop)) {
         long count =
             switch (request) {
-              case Message.DefineFacts define -> new BulkRequests(context).defineFacts(define);
+              case Message.DefineFacts define ->
+                  new BulkRequests(context).defineFacts(define, hasBackpressure::get);
               case Message.ReadFinalFacts _ -> new BulkRequests(context).recordFinalFacts();
               default -> handler.handleRequest(request);
             };
@@ -103,6 +106,7 @@ final class Participant {
       while (true) {
         switch (connection.receiveMessage()) {
           case Message.ClockOffset offset -> knowledge.setClockOffsetNanos(offset.offsetNanos());
+          case Message.Backpressure backpressure -> hasBackpressure.set(backpressure.isActive());
           case Message.KnownRevision known -> knowledge.addRevision(known.revision());
           case Message.KnownNotices known -> knowledge.addNotices(known.facts(), known.versions());
           case Message other -> requests.add(other);

@@ -9,13 +9,20 @@ import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
 import dev.factd.client.FactdClient;
+import dev.factd.protocol.ShardStatus;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 
 /** The initial load, through the define, claim and commit path. Runs on the run's thread. */
 final class GraphLoader {
+  /** Stale facts are on their leader's heap, and the slowest node would collect millions. */
+  private static final long MAX_STALE_COUNT_PER_SHARD = 40_000;
+
+  private final Map<Integer, Long> staleCountsByShard = new HashMap<>();
   private final Run run;
   private final Graph graph;
 
@@ -55,10 +62,23 @@ final class GraphLoader {
     run.getMonitor()
         .waitUntil(
             "load",
-            progress ->
-                requests.isDone()
-                    && progress.isAllValid(
-                        graph.getFactCount(), run.getWriter().getLastRevision()));
+            progress -> {
+              updateBackpressure(progress);
+              return requests.isDone()
+                  && progress.isAllValid(graph.getFactCount(), run.getWriter().getLastRevision());
+            });
+  }
+
+  /** A shard whose leader missed the poll keeps its last count. */
+  private void updateBackpressure(ClusterProgress progress) {
+    for (ShardStatus shard : progress.leaders()) {
+      staleCountsByShard.put(shard.getShard(), shard.getLeader().getStaleCount());
+    }
+    boolean isActive =
+        staleCountsByShard.values().stream().anyMatch(count -> count > MAX_STALE_COUNT_PER_SHARD);
+    for (ParticipantLink link : run.getParticipants().listLinks(Role.LOAD)) {
+      link.offerHint(new Message.Backpressure(isActive));
+    }
   }
 
   private void writeEvidence() throws InterruptedException, ExecutionException {
