@@ -194,7 +194,7 @@ final class LeaseTable {
         worker.listOffers();
       }
       boolean isSilent = mayJudgeSilence && now - heardNanos > SILENCE_NANOS;
-      for (ActiveLease lease : List.copyOf(worker.leases.values())) {
+      for (ActiveLease lease : worker.collectOldLeases(isSilent, now)) {
         if (lease.isExpired(now) || (isSilent && isOverdue(lease, now))) {
           worker.isSuspended = now - heardNanos > SILENCE_NANOS;
           worker.suspendedNanos = now;

@@ -49,6 +49,7 @@ final class StaleFinder {
   private final LongArrayList hashes = new LongArrayList();
   private ReverseIndex factIndex = new ReverseIndex(0);
   private ReverseIndex segmentIndex = new ReverseIndex(0);
+  private RecentChangeScan recentChangeScan;
   private ScanPhase scanPhase = ScanPhase.DONE;
   private long scanCursor;
   private long receivedRevision;
@@ -58,6 +59,7 @@ final class StaleFinder {
 
   StaleFinder(ShardLeader leader) {
     this.leader = leader;
+    this.recentChangeScan = new RecentChangeScan(leader);
   }
 
   boolean isScanning() {
@@ -74,6 +76,7 @@ final class StaleFinder {
     receivedRevision = Math.max(receivedRevision, leader.evidence.getRevision());
     factIndex = new ReverseIndex(8L * leader.store.getTable().getSize());
     segmentIndex = new ReverseIndex(0);
+    recentChangeScan = new RecentChangeScan(leader);
     scanPhase = ScanPhase.ROOT_ROWS;
     scanCursor = 0;
     // Pending facts and segments may reach their tables behind the cursor.
@@ -218,7 +221,11 @@ final class StaleFinder {
         }
       }
       case FACTS -> {
-        scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE, page);
+        recentChangeScan.scanPage(scanCursor);
+        if (recentChangeScan.isInFirstPass()) {
+          return;
+        }
+        scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE / 4, page);
         List<FactRecord> records = leader.log.getAllLatest(page);
         leader.store.prefetchVersions(records);
         records.forEach(this::scanFact);

@@ -40,6 +40,22 @@ final class WorkerLink {
         && leasedBytes < MAX_LEASED_BYTES;
   }
 
+  /** Returns the leases that may have expired, or all of them if the worker {@code isSilent}. */
+  List<ActiveLease> collectOldLeases(boolean isSilent, long now) {
+    long minTimeoutNanos = Long.MAX_VALUE;
+    for (FunctionState.Offer offer : offers) {
+      minTimeoutNanos = Math.min(minTimeoutNanos, offer.timeoutNanos);
+    }
+    List<ActiveLease> oldLeases = new ArrayList<>();
+    for (ActiveLease lease : leases.values()) {
+      if (!isSilent && now - lease.grantedNanos < minTimeoutNanos && !lease.isExpired(now)) {
+        break;
+      }
+      oldLeases.add(lease);
+    }
+    return oldLeases;
+  }
+
   void listOffers() {
     for (FunctionState.Offer offer : offers) {
       offer.function.listOffer(offer);
