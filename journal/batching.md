@@ -43,4 +43,4 @@ client's lookup up to 1 ms more.
 ## Left
 
 A commit still costs about 60 µs of server CPU over three replicas, in a flat profile: table probes, record copies,
-protobuf objects and hand-offs. A shared log for all groups of a node would cut the fsyncs further, and was not built.
+protobuf objects and hand-offs. A shared log for all groups of a node was measured and rejected ([raft-log-store.md](raft-log-store.md)).
