@@ -64,13 +64,13 @@ public final class ConnectionOptions {
           options.withCaFile(checkNotDirectory("--ca-file or FACTD_CA_FILE", caFile).toRealPath());
     }
     if (tokenFile != null) {
+      String token =
+          Files.readString(checkNotDirectory("--token-file or FACTD_TOKEN_FILE", tokenFile));
       if (caFile == null) {
         throw CommandException.invalidInput(
             "A token needs --ca-file or FACTD_CA_FILE: without TLS, it would be sent unencrypted");
       }
-      options =
-          options.withToken(
-              Files.readString(checkNotDirectory("--token-file or FACTD_TOKEN_FILE", tokenFile)));
+      options = options.withToken(token);
     }
     return options;
   }
