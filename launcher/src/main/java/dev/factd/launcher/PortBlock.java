@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The loopback ports of one cluster. Node i has base + i for gRPC, base + 100 + i for peers and
@@ -16,8 +17,17 @@ final class PortBlock implements AutoCloseable {
   static final int PEER_OFFSET = 100;
 
   private static final int HTTP_OFFSET = 200;
-  static final int BLOCK_SIZE = 300;
+  private static final int BLOCK_SIZE = 300;
   static final int MAX_BASE_PORT = 65_536 - BLOCK_SIZE;
+
+  // Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
+  private static final int FIRST_PORT = 10_000;
+  private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+
+  /** Takes a block, or throws BindException if it is in use. */
+  interface Claim<T> {
+    T claimBlock(int basePort) throws IOException;
+  }
 
   private final int basePort;
   private final ServerSocket reservation;
@@ -29,9 +39,31 @@ final class PortBlock implements AutoCloseable {
 
   /** Reserves any block in which the ports of {@code nodeCount} nodes are free. */
   static PortBlock reserveAny(int nodeCount) throws IOException {
-    try (PortReservation reservation = PortReservation.reserveAny(nodeCount)) {
-      return reserve(reservation.getBasePort(), nodeCount);
+    // A block is probed only once: a process that another thread spawns briefly holds a copy of
+    // each socket, so a port that was just closed may still be in use.
+    return selectBlock(
+        basePort -> {
+          try (ServerSocket _ = lockSelection(basePort)) {
+            return reserve(basePort, nodeCount);
+          }
+        });
+  }
+
+  static <T> T selectBlock(Claim<T> claim) throws IOException {
+    int firstIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+    for (int i = 0; i < BLOCK_COUNT; i++) {
+      try {
+        return claim.claimBlock(FIRST_PORT + (firstIndex + i) % BLOCK_COUNT * BLOCK_SIZE);
+      } catch (BindException _) {
+        // The block is in use: try the next one.
+      }
     }
+    throw new BindException("All " + BLOCK_COUNT + " loopback port blocks are in use");
+  }
+
+  /** Listens on the block's last port, which no node uses. No other claim succeeds meanwhile. */
+  static ServerSocket lockSelection(int basePort) throws IOException {
+    return listen(basePort + BLOCK_SIZE - 1);
   }
 
   static PortBlock reserve(int basePort, int nodeCount) throws IOException {
@@ -66,7 +98,7 @@ final class PortBlock implements AutoCloseable {
     reservation.close();
   }
 
-  static ServerSocket listen(int port) throws IOException {
+  private static ServerSocket listen(int port) throws IOException {
     try {
       return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
     } catch (BindException e) {

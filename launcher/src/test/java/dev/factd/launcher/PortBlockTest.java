@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class PortBlockTest {
@@ -18,6 +20,23 @@ class PortBlockTest {
       }
       PortBlock.reserve(reservation.getBasePort(), 1).close();
     }
+  }
+
+  @Test
+  void reservesBlocksWhileAnotherThreadSpawnsProcesses() throws IOException {
+    FutureTask<Void> spawner =
+        new FutureTask<>(
+            () -> {
+              for (int count = 0; count < 200; count++) {
+                new ProcessBuilder("true").start().waitFor();
+              }
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(spawner);
+    while (!spawner.isDone()) {
+      PortBlock.reserveAny(3).close();
+    }
+    assertThat(spawner.state()).isEqualTo(Future.State.SUCCESS);
   }
 
   @Test
