@@ -73,6 +73,10 @@ assumptions about who wins a race, and the suites were repeated on 14 cores at a
 | `LeaseExpiryTest` | A heartbeat thread never stalls for 500 ms in 30 s. | Reading | The newer lease is held briefly, and the simulation holds one for 30 s. |
 | `MembershipTest` | All founders have caught up once two of them serve. | Reading | It waits for each. |
 
+The first `PortReservation` added a race of its own, which failed the next full run: it probed a port, closed it and bound it
+again, while a process that another test thread was spawning held a copy of the socket. `PortBlockTest` reproduces that
+within 40 ms.
+
 The first guess for the quota was a shard that names a subscription which no longer blocks. The outbox held 5.1 MB in the
 failing rounds, so it did block. Counting leases and pending entries toward the quota would make it exact, but the excess
 is bounded, and at most 32 MiB of log entries plus the leases are small against the default of 1 GiB.

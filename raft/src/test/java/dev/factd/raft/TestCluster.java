@@ -36,12 +36,14 @@ final class TestCluster implements AutoCloseable {
   /** SOFAJRaft registers nodes by group and id for the whole process, so clusters differ in id. */
   private static final AtomicInteger NEXT_GROUP_ID = new AtomicInteger();
 
-  /**
-   * Below the range of ephemeral ports, which a connection could take while a node is stopped.
-   * Clusters in one process never share a port.
-   */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(10_000 + new Random().nextInt(20_000));
+  // Below the launcher's port blocks and the ephemeral ports, which another test or a connection
+  // could take while a node is stopped.
+  private static final int FIRST_PORT = 2_000;
+  private static final int PORT_COUNT = 5_000;
+
+  /** Concurrent clusters in one process never share a port. */
+  private static final AtomicInteger NEXT_PORT_INDEX =
+      new AtomicInteger(new Random().nextInt(PORT_COUNT));
 
   record Running(TestNode node, ConsensusGroup group, RecordingStateMachine state) {}
 
@@ -71,7 +73,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static int findFreePort() {
-    int port = NEXT_PORT.getAndIncrement();
+    int port = FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
     try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return socket.getLocalPort();
     } catch (IOException e) {

@@ -1,4 +1,4 @@
-package dev.factd.systemtests.verify;
+package dev.factd.systemtests.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
