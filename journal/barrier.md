@@ -104,3 +104,13 @@ same time, on 10 cores each. At that commit, an answer of any status ended a gap
 ## Checks
 
 The simulation's minority check allows a `read-lease` node the 200 ms of its lease. Three mutations show that it catches a broken variant.
+`simulation/run --barrier MODES` passed 7,000 seeds each for `read-index`, `read-lease` and a mix of all three: seeds 1 to 2,000 before the
+first commit of the variants, and the rest at `369f826`.
+
+`factd verify --server-option=--barrier=MODE` ran on an overloaded machine, with an unchanged checker. It judges a partition only after 500 ms.
+
+| Mode | Commit | Seed | Seconds | Node faults | Operations checked | Violations | Converged |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `read-index` | `6cac55e` | 201 | 120 | 9 | 279,461 | 0 | yes |
+| `read-lease` | `6cac55e` | 203 | 120 | 6 | 287,768 | 0 | yes |
+| `read-lease` | `369f826` | 204 | 90 | 11 | 211,854 | 0 | yes |
