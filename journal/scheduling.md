@@ -29,3 +29,10 @@ now covers the 128 keys that changed last.
 Under churn a lane goes by depth, so each window first repairs all inputs again, and little is left for the facts
 that depend on them. Ordering the deepest facts by their first input, the same on every shard, would let one window
 finish whole families. It was not built.
+
+## The reserved turn never found a worker
+
+A test of "one lease in eight is reserved" counted 0 repairs of other facts during 210 repairs with waiting lookups, where
+30 were expected. Awaited tasks fill a worker to twice its capacity, and the reserved turn asked for a worker below its
+capacity. It also counted polls that returned nothing. The turn now uses the capacity of awaited tasks while any is
+queued, and `PriorityTest` requires 25 to 35. Its cost for the latency of waiting lookups was not measured.

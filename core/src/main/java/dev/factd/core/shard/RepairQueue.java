@@ -69,10 +69,21 @@ final class RepairQueue {
     }
   }
 
+  /**
+   * Returns the priority whose worker capacity the next task may use. Awaited tasks keep workers
+   * above their normal capacity, so a reserved turn would otherwise never find a worker.
+   */
+  int getTurnPriority() {
+    return isReservedTurn() && hasAwaitedTasks() ? Task.AWAITED : Task.NORMAL;
+  }
+
+  private boolean isReservedTurn() {
+    return pollCount % RESERVED_INTERVAL == RESERVED_INTERVAL - 1;
+  }
+
   /** Returns a task that can start now, with a priority unless {@code mayUseLanes}. */
   @Nullable Task pollTask(boolean mayUseLanes, long now) {
-    boolean isReserved = ++pollCount % RESERVED_INTERVAL == 0;
-    Task task = isReserved && mayUseLanes ? pollLanes(true, now) : null;
+    Task task = isReservedTurn() && mayUseLanes ? pollLanes(true, now) : null;
     if (task == null && !awaited.isEmpty()) {
       task = awaited.pollTask(false, Task.AWAITED, now);
     }
@@ -82,7 +93,11 @@ final class RepairQueue {
     if (task == null && !demanded.isEmpty()) {
       task = demanded.pollTask(false, Task.NORMAL, now);
     }
-    return task == null && mayUseLanes ? pollLanes(false, now) : task;
+    if (task == null && mayUseLanes) {
+      task = pollLanes(false, now);
+    }
+    pollCount += task == null ? 0 : 1;
+    return task;
   }
 
   // Under churn, the reserved turns go depth first, or the deepest facts might never be reached.
@@ -99,7 +114,8 @@ final class RepairQueue {
       }
       // A deeper task would only wait for inputs that are not yet queued.
       boolean mustWait = fillingCauses.contains(lane.cause) && !lane.hasTaskAtLowestDepth();
-      Task task = mustWait ? null : lane.pollTask(isReserved && lane.isChurning, Task.NORMAL, now);
+      Task task =
+          mustWait ? null : lane.pollTask(isReserved && lane.isChurning, getTurnPriority(), now);
       lane.isInRotation = !lane.isEmpty();
       if (lane.isInRotation) {
         rotation.add(lane);

@@ -62,11 +62,13 @@ final class Scheduler {
     long now = leader.loop.getNanoTime();
     int count = 0;
     for (; count < STEP_SIZE && !leader.log.isFull() && !leader.delivery.isOutboxFull(); count++) {
-      Task task = leader.queue.pollTask(waitBudget > 0 && leader.workers.canStartAny(), now);
+      int priority = leader.queue.getTurnPriority();
+      Task task =
+          leader.queue.pollTask(waitBudget > 0 && leader.workers.canStartAny(priority), now);
       if (task == null) {
         break;
       }
-      startTask(task, now);
+      startTask(task, priority, now);
     }
     leader.leases.sendGrants();
     if (count == STEP_SIZE && !isContinuationQueued) {
@@ -81,7 +83,7 @@ final class Scheduler {
     }
   }
 
-  private void startTask(Task task, long now) {
+  private void startTask(Task task, int turnPriority, long now) {
     long changeCount = leader.evidence.getChangeCount();
     // Read before the definition, so that a redefinition in between makes the result stale.
     long absentVersion = leader.evidence.getAbsentVersion();
@@ -125,7 +127,7 @@ final class Scheduler {
       leader.commits.recommit(task, record, computation);
       return;
     }
-    FunctionState.Offer offer = function.findOffer(task.priority);
+    FunctionState.Offer offer = function.findOffer(Math.max(task.priority, turnPriority));
     if (offer != null) {
       leader.leases.grant(task, record, computation, offer, now);
     } else if (function.workerCount == 0) {

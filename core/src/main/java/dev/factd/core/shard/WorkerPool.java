@@ -130,12 +130,12 @@ final class WorkerPool {
   }
 
   /** Spares the search of all lanes while every worker is full. */
-  boolean canStartAny() {
-    if (startable != null && startable.staleCount > 0 && startable.canStart(Task.NORMAL)) {
+  boolean canStartAny(int priority) {
+    if (startable != null && startable.staleCount > 0 && startable.canStart(priority)) {
       return true;
     }
     for (FunctionState function : functions.values()) {
-      if (function.staleCount > 0 && function.canStart(Task.NORMAL)) {
+      if (function.staleCount > 0 && function.canStart(priority)) {
         startable = function;
         return true;
       }

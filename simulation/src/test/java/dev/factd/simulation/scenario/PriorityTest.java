@@ -46,6 +46,23 @@ class PriorityTest {
   }
 
   @SeededTest
+  void oneLeaseInEightIsReservedForFactsWithoutLookups(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      startStorm(context);
+      List<String> awaitedKeys = STORM_KEYS.subList(160, 480);
+      List<String> otherKeys = STORM_KEYS.subList(0, 160);
+
+      var _ = awaitedKeys.stream().map(key -> context.startLookup(0, key, 30_000)).toList();
+      // The leases that were granted before the lookups finish first.
+      context.waitUntil(() -> countFactsWithCommits(context, awaitedKeys, 2) >= 70);
+      long initialCount = countFactsWithCommits(context, otherKeys, 2);
+      context.waitUntil(() -> countFactsWithCommits(context, awaitedKeys, 2) >= 70 + 7 * 30);
+
+      assertThat(countFactsWithCommits(context, otherKeys, 2) - initialCount).isBetween(25L, 35L);
+    }
+  }
+
+  @SeededTest
   void smallChangeIsNotQueuedBehindAStorm(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineFact("tax", Key.ofEvidence("tax-rate"));
