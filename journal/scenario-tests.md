@@ -67,6 +67,8 @@ assumptions about who wins a race, and the suites were repeated on 14 cores at a
 | `OutboxTest`, the quota | The outbox exceeds a quota of 1 MiB by less than 4 MiB. | CI. In 30 rounds on one cluster, 2,867 to 5,000 of 5,000 facts committed, and all of them in 3 rounds. | Other facts become stale after the quota is reached, and none of them may be repaired. |
 | `WriteTest`, the publisher | Writes are sent in sequence order. Those that wait for the first topology are not. | 1 of 8 runs | Values must increase with the sequence, by which the server orders them. |
 | `HttpApiTest`, an unknown subscription | The refusal precedes the first heartbeat, after 1 s. | One run under load | NOT_FOUND is a 404 before the heartbeat, and an event after it. |
+| `VerifyTest` | A node fault starts within 70 s. | `bin/test` on 2 shared cores, which took 56 minutes | `factd verify` draws at least four faults. |
+| `BenchCommandTest`, the peak phases | A lookup completes within a window of 3 s. | The same run | A phase that counts nothing says so, and is repeated. |
 | Every lease test, and the tutorial's `factd status` | `is_rebalancing` covers leadership transfers. It covers only the layout. | Reading | `LocalCluster.waitUntilBalanced` waits for the preferred leaders. |
 | Tests that restart a cluster on its ports | Nobody takes the block, one of 75, while no node listens. | Reading | `PortReservation` |
 | `BackupUnderLoadTest` | Some fact is VALID in a backup, although a slow capture lets every rate change. | Reading | One rate is constant, and its fact must be VALID. |

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 /** The closed-loop phases of {@code --peak}. Runs on the run's thread. */
 final class PeakPhases {
   private static final int OUTSTANDING_WRITE_COUNT = 4096;
+  private static final int MAX_WINDOW_COUNT = 10;
   private static final int MAX_WRITE_KEYS = 4096;
   private static final int MAX_WRITE_BYTES = 2 << 20;
 
@@ -40,7 +41,7 @@ final class PeakPhases {
 
   /** Returns the report's {@code peak} object. */
   ObjectNode runPhases() throws Exception {
-    measureLookups();
+    runWindowedPhase("lookups_per_s", _ -> measureLookups());
     // Only families that functions read, because changing another would cause no commit.
     Set<String> inputNames =
         run.getWorkload().facts().stream()
@@ -54,9 +55,20 @@ final class PeakPhases {
             .toList();
     if (!families.isEmpty()) {
       measureCommits(families.getFirst());
-      measureWrites(families.getLast());
+      runWindowedPhase("evidence_writes_per_s", _ -> measureWrites(families.getLast()));
     }
     return results;
+  }
+
+  /** On a starved machine the warm-up can outlast a short window, which then measures nothing. */
+  private void runWindowedPhase(String rateName, RunAction phase) throws Exception {
+    phase.runAction(run);
+    for (int count = 1;
+        count < MAX_WINDOW_COUNT && results.get(rateName).asDouble() == 0;
+        count++) {
+      run.printProgress("%s is 0: repeating the phase", rateName);
+      phase.runAction(run);
+    }
   }
 
   private Interval createWindow() {
