@@ -35,6 +35,9 @@ final class Lane {
   boolean isInRotation;
   long turnCount;
 
+  /** The leader has processed a change of the cause. A lookup or a watch may add tasks before. */
+  boolean hasSeenChange;
+
   /** The cause changed again before its repairs were done. */
   boolean isChurning;
 

@@ -11,8 +11,9 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders QUEUED tasks: those with waiting lookups, then recently read ones, then the rest. The rest
- * has one lane per changed key, and the lanes take turns, so a storm does not delay a small change.
+ * Orders QUEUED tasks: those with waiting lookups, recently read ones, those that other tasks wait
+ * for, then the rest. The rest has one lane per changed key, and the lanes take turns, so a storm
+ * does not delay a small change.
  */
 final class RepairQueue {
   // One task in this many comes from the lanes even if tasks with a priority are queued.
@@ -138,7 +139,8 @@ final class RepairQueue {
   void recordChange(long keyHash) {
     Lane lane = lanes.getAndMoveToFirst(keyHash);
     if (lane != null) {
-      lane.isChurning = lane.taskCount > 0;
+      lane.isChurning = lane.hasSeenChange && lane.taskCount > 0;
+      lane.hasSeenChange = true;
       lane.hasDeadline = false;
       lane.committedDepth = 0;
     }

@@ -68,6 +68,7 @@ final class TaskTable {
     Task task = new Task(hash, function, record.getDepth(), lane, leader.getTickNanos());
     tasks.put(hash, task);
     function.staleCount++;
+    lane.hasSeenChange |= cause == lane.cause;
     lane.taskCount++;
     lane.lowestDepth = Math.min(lane.lowestDepth, task.depth);
     lane.staleDepth = Math.max(lane.staleDepth, task.depth);
