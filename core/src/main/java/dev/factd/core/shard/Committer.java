@@ -33,7 +33,7 @@ final class Committer {
   private static final long MAX_COMPUTE_MICROS = TimeUnit.HOURS.toMicros(1);
 
   // In flush intervals. No repair waits for an outcome, so it can travel with the next lease.
-  private static final int OUTCOME_DELAY_FACTOR = 10;
+  private static final int OUTCOME_DELAY_FACTOR = 25;
   private static final long MIN_DELAY_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ShardLeader leader;

@@ -100,6 +100,7 @@ final class LeaseTable {
       workersWithGrants.add(worker);
     }
     worker.unsentLeases.addLeases(message);
+    worker.hasUnsentPriority |= message.getPriority() > 0;
     worker.leases.put(lease.counter, lease);
     worker.leasedBytes += lease.attachedBytes;
     leases.put(lease.counter, lease);

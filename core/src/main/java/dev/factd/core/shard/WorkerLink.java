@@ -5,10 +5,13 @@ import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** One leader's view of one worker stream. */
 final class WorkerLink {
   private static final long MAX_LEASED_BYTES = 16 << 20;
+  // The leases of a node's shards answer the same message, and this lets them share one.
+  private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   final WorkerSession session;
   final List<FunctionState.Offer> offers = new ArrayList<>();
@@ -17,6 +20,9 @@ final class WorkerLink {
   final Long2ObjectLinkedOpenHashMap<ActiveLease> leases = new Long2ObjectLinkedOpenHashMap<>();
 
   final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
+
+  /** One of {@code unsentLeases} has a priority above 0. */
+  boolean hasUnsentPriority;
 
   /** The size of the inputs attached to {@code leases}. */
   long leasedBytes;
@@ -64,9 +70,11 @@ final class WorkerLink {
 
   void sendLeases(int shard, long term) {
     if (unsentLeases.getLeasesCount() > 0) {
-      session.sink.sendResponse(
-          WorkResponse.newBuilder().addLeases(unsentLeases.setShard(shard).setTerm(term)).build());
+      session.sink.sendDeferrableResponse(
+          WorkResponse.newBuilder().addLeases(unsentLeases.setShard(shard).setTerm(term)).build(),
+          hasUnsentPriority ? 0 : LEASE_DELAY_NANOS);
       unsentLeases.clear();
+      hasUnsentPriority = false;
     }
   }
 }

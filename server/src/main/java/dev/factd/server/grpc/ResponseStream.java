@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   static final long MAX_UNSENT_BYTES = 128 << 20;
   static final int MAX_MERGED_BYTES = 1 << 20;
+  private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final ServerCallStreamObserver<R> call;
   private final ScheduledExecutorService loop;
@@ -40,7 +41,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private final ToIntFunction<R> countResults;
   private final Queue<R> submittedResponses = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
-  private final AtomicBoolean isTimerSet = new AtomicBoolean();
+  private final AtomicLong timerDueNanos = new AtomicLong(NO_TIMER);
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final Runnable flushTask = this::flushResponses;
   private final Queue<R> unsentResponses = new ArrayDeque<>();
@@ -127,12 +128,15 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       return;
     }
     submitResponse(response);
-    if (isTimerSet.compareAndSet(false, true)) {
+    long dueNanos = System.nanoTime() + maxDelayNanos;
+    // An earlier timer replaces a later one.
+    if (timerDueNanos.getAndAccumulate(dueNanos, Math::min) > dueNanos) {
       var _ =
           loop.schedule(
               () -> {
-                isTimerSet.set(false);
-                flushResponses();
+                if (timerDueNanos.compareAndSet(dueNanos, NO_TIMER)) {
+                  flushResponses();
+                }
               },
               maxDelayNanos,
               TimeUnit.NANOSECONDS);
