@@ -15,8 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * lookup, on the SDK's I/O thread.
  */
 final class ClosedLoopLookups implements LookupClient.Listener {
-  private static final int OUTSTANDING_COUNT = 768;
-
   /** A refusal may be synchronous, so an immediate retry could recurse without bound. */
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
@@ -36,8 +34,8 @@ final class ClosedLoopLookups implements LookupClient.Listener {
     this.window = window;
   }
 
-  void start() {
-    for (int index = 0; index < OUTSTANDING_COUNT; index++) {
+  void start(int outstandingCount) {
+    for (int index = 0; index < outstandingCount; index++) {
       startLookup();
     }
   }

@@ -20,7 +20,13 @@ import java.util.function.LongToIntFunction;
 
 /** A load generator process. The request thread sends, and the SDK's I/O threads record. */
 final class LoadHandler implements RoleHandler {
-  private static final int CLOSED_LOOP_CLIENT_COUNT = 8;
+  private static final int CLOSED_LOOP_CLIENT_COUNT =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  // Of all clients together. A fixed count would shrink each node's batches in a large cluster.
+  private static final int MIN_OUTSTANDING_COUNT = 6144;
+  private static final int OUTSTANDING_COUNT_PER_NODE = 768;
+
   private static final Workload.Selector CLOSED_LOOP_SELECTOR =
       new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
 
@@ -161,7 +167,9 @@ final class LoadHandler implements RoleHandler {
       IndexSampler sampler = graph.createPeakSampler(family, CLOSED_LOOP_SELECTOR, clientIndex);
       loops.add(new ClosedLoopLookups(createClient(), family, sampler, window));
     }
-    loops.forEach(ClosedLoopLookups::start);
+    int nodeCount = context.configuration().endpoints().size();
+    int outstandingCount = Math.max(MIN_OUTSTANDING_COUNT, OUTSTANDING_COUNT_PER_NODE * nodeCount);
+    loops.forEach(loop -> loop.start(outstandingCount / CLOSED_LOOP_CLIENT_COUNT));
     Sleeps.sleepUntil(window.endNanos());
     for (LookupClient client : clients) {
       client.waitUntilIdle();
