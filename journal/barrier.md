@@ -101,6 +101,13 @@ same time, on 10 cores each. At that commit, an answer of any status ended a gap
 - **The root leader may answer a ReadIndex request through its own barrier.** With mixed modes, seeds 364 and 365 showed a leader that
   answered from its read lease, so a `read-index` node depended on clocks. The leader now always runs a round.
 
+## Asking only the fastest majority
+
+A busy node sent 31 of 32 rounds only to the voters that had answered first, which halves the barrier's messages on three nodes. With 60,000
+lookups/s for 9 s and no storm, the servers used 100, 108, 100 CPU seconds, against 103, 100, 104 without the change. Other jobs were overloading the
+machine, so latencies could not be compared. It showed no gain and lets one slow voter delay a round, so it remains only as
+`experiments/barriers/fastest-majority.patch`.
+
 ## Checks
 
 The simulation's minority check allows a `read-lease` node the 200 ms of its lease. Three mutations show that it catches a broken variant.
