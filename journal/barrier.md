@@ -105,7 +105,8 @@ same time, on 10 cores each. At that commit, an answer of any status ended a gap
 
 A busy node sent 31 of 32 rounds only to the voters that had answered first, which halves the barrier's messages on three nodes. With 60,000
 lookups/s for 9 s and no storm, the servers used 100, 108, 100 CPU seconds, against 103, 100, 104 without the change. Other jobs were overloading the
-machine, so latencies could not be compared. It showed no gain and lets one slow voter delay a round, so it remains only as
+machine. Lookup p50 was 10.2, 4.5, 2.7 ms against 12.2, 9.1, 4.6, but it fell from run to run, and the change always ran second. The result is
+inconclusive, and the change lets one slow voter delay a round, so it remains only as
 `experiments/barriers/fastest-majority.patch`.
 
 ## Checks
