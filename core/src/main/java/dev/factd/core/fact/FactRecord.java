@@ -225,12 +225,30 @@ public final class FactRecord {
     return inputs;
   }
 
-  private List<InputRef> readInputs() {
+  /** Returns 0 if no input is a fact. */
+  public long getFirstInputFactHash() {
+    ByteReader reader = readFromInputs();
+    for (int count = reader.readInt(); count > 0; count--) {
+      int keyOffset = reader.getPosition();
+      Dictionary.skipName(reader);
+      if ((reader.readVarint() & 1) == KeyHash.FACT) {
+        return KeyHash.of(KeyHash.FACT, readName(keyOffset));
+      }
+    }
+    return 0;
+  }
+
+  private ByteReader readFromInputs() {
     ByteReader reader = readFromToken(2);
     // Skips the revisions of the functions, and the key revision.
     for (int count = dictionary.readName(reader).length / Long.BYTES; count >= 0; count--) {
       reader.readVarint();
     }
+    return reader;
+  }
+
+  private List<InputRef> readInputs() {
+    ByteReader reader = readFromInputs();
     int count = reader.readInt();
     List<InputRef> refs = new ArrayList<>(Math.clamp(count, 0, bytes.length));
     for (int index = 0; index < count; index++) {

@@ -1,6 +1,8 @@
 package dev.factd.core.shard;
 
+import com.google.common.collect.ComparisonChain;
 import com.google.common.collect.Iterables;
+import dev.factd.core.fact.FactRecord;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -9,14 +11,38 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks with one cause, or one priority, ordered by depth so that inputs come first. */
+/** The tasks with one cause, or one priority, in the order of their {@link Position}s. */
 final class Lane {
   // Causes that are not key hashes: their low bits are those of a segment.
   static final long UNKNOWN_CAUSE = 3;
   static final long BULK_CAUSE = 7;
   static final long DEFINITION_CAUSE = 11;
 
-  /** Tasks with one depth and function, oldest first. It may hold tasks that have moved on. */
+  // A smaller lane is not divided into families.
+  private static final int MIN_DIVIDED_TASK_COUNT = 256;
+  private static final int FAMILY_BITS = 5;
+
+  /**
+   * Older changes come first, so that churn starves no fact; then inputs before their dependents.
+   *
+   * @param generation how often the cause had changed again when the fact went stale
+   * @param family equal, on every shard, for facts with the same first input fact. Under churn, a
+   *     window then repairs that input once for all of them.
+   */
+  record Position(long generation, int depth, int functionId, int family)
+      implements Comparable<Position> {
+    @Override
+    public int compareTo(Position other) {
+      return ComparisonChain.start()
+          .compare(generation, other.generation)
+          .compare(depth, other.depth)
+          .compare(functionId, other.functionId)
+          .compare(family, other.family)
+          .result();
+    }
+  }
+
+  /** Tasks with one position, oldest first. It may hold tasks that have moved on. */
   private record Level(FunctionState function, ArrayDeque<Task> tasks) {}
 
   final long cause;
@@ -24,7 +50,7 @@ final class Lane {
   /** Lanes that held dependents of {@code cause} when it changed. */
   final Set<Lane> linkedLanes = new LinkedHashSet<>(0);
 
-  private final TreeMap<Long, Level> levels = new TreeMap<>();
+  private final TreeMap<Position, Level> levels = new TreeMap<>();
 
   int taskCount;
   int lowestDepth = Integer.MAX_VALUE;
@@ -34,6 +60,7 @@ final class Lane {
 
   boolean isInRotation;
   long turnCount;
+  long generation;
 
   /** The leader has processed a change of the cause. A lookup or a watch may add tasks before. */
   boolean hasSeenChange;
@@ -59,14 +86,23 @@ final class Lane {
     return levels.isEmpty();
   }
 
-  boolean hasTaskAtLowestDepth() {
-    return !levels.isEmpty() && levels.firstKey() >>> 32 <= lowestDepth;
+  Position findPosition(FactRecord record, FunctionState function) {
+    long inputHash = taskCount < MIN_DIVIDED_TASK_COUNT ? 0 : record.getFirstInputFactHash();
+    return new Position(
+        generation, record.getDepth(), function.id, (int) (inputHash >>> (64 - FAMILY_BITS)));
+  }
+
+  /** Whether the next task is of the newest change, and deeper than others of that change. */
+  boolean isNextTaskDeep() {
+    return !levels.isEmpty()
+        && levels.firstKey().generation() == generation
+        && levels.firstKey().depth() > lowestDepth;
   }
 
   void addTask(Task task, boolean isFirst) {
     ArrayDeque<Task> tasks =
         levels
-            .computeIfAbsent(getLevelKey(task), _ -> new Level(task.function, new ArrayDeque<>(4)))
+            .computeIfAbsent(getPosition(task), _ -> new Level(task.function, new ArrayDeque<>(4)))
             .tasks();
     if (isFirst) {
       tasks.addFirst(task);
@@ -75,13 +111,13 @@ final class Lane {
     }
   }
 
-  private static long getLevelKey(Task task) {
-    return (long) task.depth << 32 | task.function.id;
+  private Position getPosition(Task task) {
+    return task.lane == this ? task.position : new Position(0, task.depth, task.function.id, 0);
   }
 
   /** Adds up to {@code count} tasks without a record that follow {@code task} in its level. */
   void collectNextTasks(Task task, int count, List<Task> output) {
-    Level level = levels.get(getLevelKey(task));
+    Level level = levels.get(getPosition(task));
     if (level != null) {
       for (Task next : Iterables.limit(level.tasks(), count)) {
         if (next.state == Task.State.QUEUED && next.record == null) {
@@ -91,9 +127,9 @@ final class Lane {
     }
   }
 
-  /** Removes a QUEUED task that can start now, from the lowest or the highest depth. */
-  @Nullable Task pollTask(boolean isDeepestFirst, int priority, long now) {
-    Iterator<Level> iterator = (isDeepestFirst ? levels.reversed() : levels).values().iterator();
+  /** Removes a QUEUED task that can start now. */
+  @Nullable Task pollTask(int priority, long now) {
+    Iterator<Level> iterator = levels.values().iterator();
     while (iterator.hasNext()) {
       Level level = iterator.next();
       if (!level.function().canStart(priority) || !canFinish(level.function(), now)) {

@@ -84,25 +84,24 @@ final class RepairQueue {
 
   /** Returns a task that can start now, with a priority unless {@code mayUseLanes}. */
   @Nullable Task pollTask(boolean mayUseLanes, long now) {
-    Task task = isReservedTurn() && mayUseLanes ? pollLanes(true, now) : null;
+    Task task = isReservedTurn() && mayUseLanes ? pollLanes(now) : null;
     if (task == null && !awaited.isEmpty()) {
-      task = awaited.pollTask(false, Task.AWAITED, now);
+      task = awaited.pollTask(Task.AWAITED, now);
     }
     if (task == null && !recentlyRead.isEmpty()) {
-      task = recentlyRead.pollTask(false, Task.RECENTLY_READ, now);
+      task = recentlyRead.pollTask(Task.RECENTLY_READ, now);
     }
     if (task == null && !demanded.isEmpty()) {
-      task = demanded.pollTask(false, Task.NORMAL, now);
+      task = demanded.pollTask(Task.NORMAL, now);
     }
     if (task == null && mayUseLanes) {
-      task = pollLanes(false, now);
+      task = pollLanes(now);
     }
     pollCount += task == null ? 0 : 1;
     return task;
   }
 
-  // Under churn, the reserved turns go depth first, or the deepest facts might never be reached.
-  private @Nullable Task pollLanes(boolean isReserved, long now) {
+  private @Nullable Task pollLanes(long now) {
     int laneCount = rotation.size();
     boolean hasYielded = false;
     for (int turn = 0; turn < (hasYielded ? 2 : 1) * laneCount && !rotation.isEmpty(); turn++) {
@@ -114,9 +113,8 @@ final class RepairQueue {
         continue;
       }
       // A deeper task would only wait for inputs that are not yet queued.
-      boolean mustWait = fillingCauses.contains(lane.cause) && !lane.hasTaskAtLowestDepth();
-      Task task =
-          mustWait ? null : lane.pollTask(isReserved && lane.isChurning, getTurnPriority(), now);
+      boolean mustWait = fillingCauses.contains(lane.cause) && lane.isNextTaskDeep();
+      Task task = mustWait ? null : lane.pollTask(getTurnPriority(), now);
       lane.isInRotation = !lane.isEmpty();
       if (lane.isInRotation) {
         rotation.add(lane);
@@ -140,6 +138,7 @@ final class RepairQueue {
     Lane lane = lanes.getAndMoveToFirst(keyHash);
     if (lane != null) {
       lane.isChurning = lane.hasSeenChange && lane.taskCount > 0;
+      lane.generation += lane.isChurning ? 1 : 0;
       lane.hasSeenChange = true;
       lane.hasDeadline = false;
       lane.committedDepth = 0;

@@ -53,6 +53,7 @@ final class Task {
   final long hash;
   final Lane lane;
   final int depth;
+  final Lane.Position position;
   final long createdNanos;
   final FunctionState function;
   State state = State.DONE;
@@ -88,10 +89,11 @@ final class Task {
   /** Identifies the one timer that still counts. */
   int timerGeneration;
 
-  Task(long hash, FunctionState function, int depth, Lane lane, long createdNanos) {
-    this.hash = hash;
+  Task(FactRecord record, FunctionState function, Lane lane, long createdNanos) {
+    this.hash = record.getHash();
     this.function = function;
-    this.depth = depth;
+    this.depth = record.getDepth();
+    this.position = lane.findPosition(record, function);
     this.lane = lane;
     this.createdNanos = createdNanos;
   }

@@ -65,7 +65,7 @@ final class TaskTable {
     long changedKey = cause == Lane.UNKNOWN_CAUSE ? record.findChangedEntry(leader.evidence) : 0;
     Lane lane = leader.queue.getLane(changedKey != 0 ? changedKey : cause);
     FunctionState function = leader.workers.getFunction(record);
-    Task task = new Task(hash, function, record.getDepth(), lane, leader.getTickNanos());
+    Task task = new Task(record, function, lane, leader.getTickNanos());
     tasks.put(hash, task);
     function.staleCount++;
     lane.hasSeenChange |= cause == lane.cause;
