@@ -25,6 +25,28 @@ A write with an unknown outcome gets its revision from any read that saw its val
 alternative until the same client's next write to that key, and alternatives are enumerated only when the plain
 evaluation would report a violation.
 
+## 400 million facts
+
+That history has about 160 bytes a fact, or 70 GB, and the coordinator's disk had 24 GB free.
+
+| Option | Verdict |
+| --- | --- |
+| Omit predictable digests, and check on one machine | Not built. An estimated 19 GB would still be left, and at 19 µs of CPU time a fact, 8 cores would need 16 minutes. |
+| Check a sample of the facts | Rejected: every answer must be checked. |
+| Partition by fact, and check on the workers (`--check-on-workers`) | Chosen. 1.46 billion operations took 45 s to distribute and 63 s to check on 80 machines of 3 cores. |
+
+A fact's check needs more than its own events:
+
+- **All evidence.** 30 million writes for each of 80 partitions would be 100 GB. A batch of the initial load is now one `Load` event, and the timeline of
+  a record that was never changed is computed on demand. The coordinator checks the evidence itself.
+- **The revisions of its inputs' commits.** A partition fetches them from their owner, one range of facts at a time. Ranges go to the partitions in
+  turn, because a family that everybody reads would otherwise be on three machines.
+- **What any worker saw of a write with an unknown outcome.** This is not exchanged. A partition that lacks it accepts both outcomes, as it does
+  when a killed worker loses its records. So the option is off by default.
+
+Every validator test also runs its history in three partitions and requires the same counts. The definitions and the final reads moved from the
+coordinator to the load generators, since 400 million of each would have taken its link several minutes.
+
 ## Wrong guesses
 
 - **An acknowledged write is its record's version at that revision.** The first two real runs reported 73

@@ -60,24 +60,81 @@ above six, and root entries four times that. The price is latency: 6.3 ms betwee
 
 The first run found a third. A bulk load of evidence filled the root leader's link (160 MB/s) with copies for 45
 learners. Connections timed out, the leader stepped down, and learners fell back to snapshots. The run stayed correct.
-The leader now keeps at most 8 MiB of copies in flight. That was tried at 48 servers only with 187,500 records.
+The leader now keeps at most 8 MiB of copies in flight. It has since carried 30 million records.
 
 The benchmark's coordinator was a bottleneck too: forwarding each notice to 24 load generators took 287 MB/s. It now
-picks two of them. The published 48-server storms predate both changes.
+picks two of them.
 
 What remains is all-to-all traffic. Each of 48 servers exchanges watches with 47 others and leases with 80 workers, so
-a packet carries little, and the curve flattens. Not tried: giving each worker a few nodes at a time.
+a packet carries little, and the commit curve flattens. Not tried: giving each worker a few nodes at a time.
 
-## Open at 6 servers
+## 6 servers, 40 million facts: the new leader's scan and the slowest node
 
-- **A new shard leader scans its shard before it knows what is stale.** With 1.7 million facts a shard, a storm during
-  which a node was killed took 18 s, although the reported stale count was back to normal after 3 s. With 3.3 million
-  it took 30 s, and the new leader reported `is_scanning` for 27 s of them. The scan was not profiled. It could check
-  staleness first and build the reverse index in a second pass, or followers could keep that index, at three times its memory.
-- **Memory and disk miss their targets.** A snapshot has about 145 bytes a fact. The log adds more than that again, and
-  the heap 3 GiB a node.
-- **A rebuild raises the lookup p99** from about 30 ms to 60-250 ms. Snapshots share the tunnel with lookups, and
-  200 MiB/s is no limit on this network. A lower rate was not tried.
+| One run each | `2cb8de0`, 12 shards | near `4ddb9fb`, 24 shards | `33ddf6d` | `d13d650` |
+| --- | --- | --- | --- | --- |
+| Load | 294 s | 234 s | 203 s | 186 s |
+| Storm | 1.25-1.29x | 1.16-1.17x | 1.18x | 1.22-1.31x |
+| with a root voter killed | 10.5x | 6.4x | 4.78x | 1.51x |
+| during churn | 3.8x | 4.0x | 2.27x | 2.66x |
+| Longest stale time in churn | 26 s | 19 s | 16 s | 21 s |
+| Memory, disk a replica (bytes) | 521, 409 | 549, 402 | 499, 186 | 436, 210 |
+
+Each column has different machines, so the slower plain storms of the last one may be noise or a regression.
+
+- **The scan.** After a kill the reported stale count was normal within 4 s, yet recovery took 13.7 s: the new leader did not know
+  of the rest. Its scan took about 7 µs a fact, a third of it to build the reverse index. A first pass that only looks for recently changed
+  keys (`RecentChangeScan`) gave the last column.
+- **The slowest node.** Definitions are acknowledged without waiting for repairs, so stale facts collect on the node that repairs most
+  slowly. At `33ddf6d` the backlog reached 950,000. That node's memory grew by 4.5 GB, garbage collection took a quarter of its CPU time,
+  and `LeaseTable.tick`, which copied every lease, 21 to 29% of its shard threads. Both made it slower still. The tick now checks only
+  old leases, and the benchmark pauses at 40,000 stale facts a shard. The server itself still has no backpressure on definitions.
+- **Memory misses its target because of the heap.** Without its 3 GiB, a replica takes about 275 bytes. A soft limit of 1 GiB gave 348 bytes and a
+  load of 253 s, on other machines and with fewer worker machines. The default stays.
+- **A rebuild raises the lookup p99** from 20 ms to 30-185 ms. Snapshots fill the tunnel: a UDP echo to the rebuilding node had a p99 of
+  160-240 ms, against 10 ms before. At 48 MiB/s the rebuild took 87 s instead of 34 s, and most seconds stayed below 50 ms. Four had 83 to
+  297 ms, for a cause that was not found, so the default stays.
+- **Shards.** On the same 6 servers, peak commits were 237,000/s with 2 shards a node and 307,000/s with 4, and lookups 2.8 and 2.9 million/s.
+  The first two columns agree. The default is now 4. More were not tried.
+
+## 48 servers, 400 million facts
+
+A trial of only the evidence load, on mostly 2-core machines, found two problems for a twentieth of the full run's cost.
+
+- `LongTable.grow` rehashed both evidence tables at once, on the node loop, on every node at the same revision. At 8 million records, peers
+  timed out after 4 s. Tables now grow in staggered partitions, and the full run had 5 elections in all, after the load.
+- The benchmark gave up after 90 s "without progress", because some node missed every status poll. It now counts any new record as progress.
+
+The full run's bottlenecks:
+
+- **Evidence load: the root leader's link.** It sends each entry to 47 nodes: 340 MB/s for 90,000 records/s in the trial. The 30 million records
+  took 346 s, longer than the 400 million facts. Relays would divide that by their fan-out; they were not built.
+- **Storms: the worker pool.** Commits peaked at 930,000 to 970,000/s of the pool's 1,050,000, and background writes take 72,000 of them. The
+  measured floor is 1.18 to 1.26x the nominal one, which leaves little below the target of 1.5x.
+- **Churn: commits fall to 530,000-750,000/s**, with 3 cores of each server idle. The median server then sends 20,000 packets a second, where the tunnel
+  queues, and a worker 8,000 instead of 3,000 to 5,000. The profile of a server shows nothing dominant. An unrelated storm took 8.55x its floor.
+  The likely cause is that each 1 s window restarts a chain of three levels, each of which costs several paced round trips. That was not verified.
+- **Idle cost.** With background traffic only, a server uses 4 cores and sends 15,000 packets a second.
+
+The benchmark's own limits are in [history-checker.md](history-checker.md#400-million-facts).
+
+## The lookup curve measured the load generator
+
+| Lookups/s, millions | 3 servers | 6 | 12 | 24 | 48 |
+| --- | --- | --- | --- | --- | --- |
+| 8 clients x 768 outstanding in each generator | 2.6 | 2.9 | 3.7 | 4.3 | 4.8 |
+| 3 clients; 768 for each node, at least 6,144 | 2.1 | 3.5 | 7.0 | 15.8 | 30.3 |
+
+The first row was blamed on the servers. But a client with 768 calls for 48 nodes has 16 for each, and its generator sent 15,000 packets of
+200 bytes a second. Twelve servers with 5 generators instead of 20 reached 1.5 million, which is the outstanding calls divided by a latency of 20 ms. So
+the servers scale, and small clients of a large cluster pay for a packet every few lookups. A client could send to a third of the nodes, since
+each shard has three replicas; that was not tried. The two rows are of different commits, but the lookup path did not change between them.
+
+## The benchmark's own CPU time
+
+In a profile of `--peak` on 500,000 facts, on shared cores, the benchmark's functions and history recording were 6% of a worker process and 4% of a
+subscriber. JIT compilation was 35% of each, and the SDK's I/O thread 34%. The history is now encoded into a plain array, a subscriber takes the lock once a
+batch, and keys are parsed without a substring. Those gains were not measured. With 10 worker processes, each compiles the same code, and that remains the
+largest cost.
 
 ## What would break first at 1,000 nodes
 
@@ -88,7 +145,8 @@ These are extrapolations, in the expected order.
    nodes with any round that it starts after their requests arrive.
 2. **The root leader's bandwidth.** 2,000 writes/s of 100 bytes are 200 MB/s for 999 copies. The same tree solves it.
 3. **All-to-all connections.** Each node would have 6,000 peer connections and send 10,000 heartbeats a second, and
-   each worker and client would open 1,000 streams. A worker's smallest capacity, one lease a shard, would be 2,000
+   each worker and client would open 1,000 streams. A worker's smallest capacity, one lease a shard, would be 1,024
    leases. Workers need affinity to a few nodes, and heartbeats need gossip.
-4. **Evidence on every node** limits it to one node's memory, and the shard limit of 1,024 leaves one for each node.
+4. **Evidence on every node** limits it to one node's memory, a restart reads all of it (69 s with 30 million
+   records), and the shard limit of 1,024 leaves one for each node.
 5. **One consumer** for all notices. Sharing a subscription already spreads that.
