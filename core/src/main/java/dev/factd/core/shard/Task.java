@@ -20,7 +20,11 @@ final class Task {
     LEASED,
     BACKOFF,
     NO_WORKER,
-    DONE
+    DONE;
+
+    boolean isRunning() {
+      return this == QUEUED || this == LEASED;
+    }
   }
 
   /** What the last unsuccessful run read. Its outcome holds until {@code closure} changes. */
@@ -60,7 +64,7 @@ final class Task {
   int priority;
   int supersededCount;
 
-  /** The fact's latest record, from shortly before the task first starts. */
+  /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;
 
   /** Replaces the inputs of the stored record as the guess for the next run. */
@@ -96,6 +100,19 @@ final class Task {
     this.position = lane.findPosition(record, function);
     this.lane = lane;
     this.createdNanos = createdNanos;
+  }
+
+  /** Call through {@link TaskTable#setState}. */
+  void enterState(State next) {
+    lane.runningCount += (next.isRunning() ? 1 : 0) - (state.isRunning() ? 1 : 0);
+    isWaitingForHints = false;
+    isDemanded = false;
+    state = next;
+    timerGeneration++;
+    if (!next.isRunning()) {
+      // Every fact of the shard may be failed or lack a worker, and a record has the whole value.
+      record = null;
+    }
   }
 
   @Nullable String getFailure() {

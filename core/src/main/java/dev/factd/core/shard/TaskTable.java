@@ -84,19 +84,14 @@ final class TaskTable {
     setAttempt(task, null);
     setState(task, Task.State.DONE);
     task.watches = null;
-    task.record = null;
     task.function.staleCount--;
     task.lane.taskCount--;
     tasks.remove(task.hash);
   }
 
   void setState(Task task, Task.State state) {
-    task.lane.runningCount += (isRunning(state) ? 1 : 0) - (isRunning(task.state) ? 1 : 0);
     hintWaitCount -= task.isWaitingForHints ? 1 : 0;
-    task.isWaitingForHints = false;
-    task.isDemanded = false;
-    task.state = state;
-    task.timerGeneration++;
+    task.enterState(state);
   }
 
   void countHintWait(Task task) {
@@ -106,10 +101,6 @@ final class TaskTable {
 
   int getHintWaitCount() {
     return hintWaitCount;
-  }
-
-  private static boolean isRunning(Task.State state) {
-    return state == Task.State.QUEUED || state == Task.State.LEASED;
   }
 
   void enqueue(Task task, boolean isFirst) {
