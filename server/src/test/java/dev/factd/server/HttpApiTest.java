@@ -113,8 +113,10 @@ final class HttpApiTest {
     HttpResponse<String> refusal =
         cluster.sendRequest(cluster.createRequest(0, "GET", "/v1/notices/audit", ""));
     assertThat(refusal.body()).contains("\"code\":\"NOT_FOUND\"", "audit does not exist");
-    // The first heartbeat starts the stream, and a later error is an event.
-    assertThat(refusal.statusCode()).isEqualTo(refusal.body().contains("event: error") ? 200 : 404);
+    // Only a heartbeat may start the stream before the error, which is then an event.
+    boolean hasHeartbeat = refusal.body().startsWith(":\n");
+    assertThat(refusal.statusCode()).isEqualTo(hasHeartbeat ? 200 : 404);
+    assertThat(refusal.body().contains("event: error")).isEqualTo(hasHeartbeat);
     long abandonedId = sendJson(200, "POST", "/v1/request-ids", "").get("request_id").asLong();
     sendJson(200, "PUT", "/v1/subscriptions/audit?prefix=audit/", "");
     sendJson(200, "DELETE", "/v1/subscriptions/audit?request_id=" + abandonedId, "");
