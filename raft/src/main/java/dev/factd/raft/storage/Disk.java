@@ -113,9 +113,9 @@ public final class Disk {
   }
 
   /**
-   * Durably deletes {@code file}, whose readers can go on, and returns the operation that frees its
-   * blocks. That operation works in steps: with online discard, freeing 256 MiB at once delays
-   * every sync on the disk by 40 ms. See journal/raft-log-store.md.
+   * Durably deletes {@code file}, and returns the operation that frees its blocks. Open readers can
+   * go on until then. That operation truncates the file in steps: with online discard, freeing 256
+   * MiB at once delays every sync on the disk by 40 ms. See journal/raft-log-store.md.
    */
   static Operation unlinkFile(Path file) throws IOException {
     boolean hasOtherLink = (int) Files.getAttribute(file, "unix:nlink") > 1;
