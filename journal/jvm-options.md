@@ -14,7 +14,7 @@ first storm had a lookup p99 of 100 to 900 ms.
 | ZGC again, with the hash tables off the heap | Chosen. Before that move, server CPU was 553 s against G1's 530 s in neighbouring runs. |
 
 Switching to G1 was a wrong guess: it did not lower the lookup p99. Off-heap memory gets huge pages through
-`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. A dependent load in 1 GB took 290 ns with them and 447 ns without.
+`GLIBC_TUNABLES` (`hugetlb=1` alone was not enough: [lookup-path.md](lookup-path.md)). A dependent load in 1 GB took 290 ns with them and 447 ns without.
 
 ## Compilation
 

@@ -1,0 +1,126 @@
+# The lookup path
+
+## Problem
+
+PostgreSQL was faster on two rows: 3.32 against 2.76 million lookups a second, and a p99 of 1.0 against 9.1 ms at 60,000
+lookups a second in a storm.
+
+## Method
+
+Latency runs use half of the `compare.json` graph, with three storms of 300,000 facts, 5 s apart. Temporary probes wrote
+`System.nanoTime` and the lookup's id to shared memory at each stage, and `/proc/PID/task/*/schedstat` gave each thread's
+run-queue delay. Stage figures cover the second and third storm. The machine had 32 vCPUs and ran nothing else, but its host was
+shared, so each run has the time for which its vCPUs waited for the host. Each figure is a single run unless several are listed.
+
+## Where the latency was
+
+Before any change, with a host wait of 4 s. The whole lookup had a p50 of 2.6 and 2.1 ms, and a p99 of 13.5 and 7.5 ms.
+
+| Stage, µs | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| The generator is late | 56 | 156 | 1,096 |
+| Pacing in the SDK, for the oldest key of a message | 1,246 | 1,899 | 2,593 |
+| Client to the node's I/O thread | 164 | 591 | 2,650 |
+| Barrier | 366 | 1,014 | 2,429 |
+| Node loop to I/O thread | 66 | 350 | 2,452 |
+| Reading about 80 keys | 199 | 328 | 859 |
+| Node to client | 287 | 683 | 2,264 |
+| *A key that is not VALID, instead of the last row:* to the node loop | 219 | 697 | 1,948 |
+| To the leader's node | 162 | 512 | 3,082 |
+| The leader's barrier, and its shard loop's queue | 725 | 2,213 | 6,682 |
+| Waiting for a pending commit | 11 | 20 | 95 |
+| Reply to the first node | 262 | 944 | 3,820 |
+| Node to client | 362 | 1,378 | 5,006 |
+
+- 6% of a storm's lookups are STALE, so the p99 is the p83 of the forwarded path, which had about 17 thread hand-offs.
+- Every hand-off has a p99 of 2 to 3 ms, whatever its work. About 21 cores were running, and threads spent another 11 cores' worth
+  of time in run queues. The largest consumer is the benchmark's own sleeping worker slots: 6.6 cores and 129,000 wake-ups a
+  second, against 3.2 cores for all shard loops.
+- The p99 falls from storm to storm (54, 13, 7 ms) as the JVMs compile the code.
+- The load generator paused for 2.5 to 11 ms in each collection, about ten times a run, which reaches only the p99.9.
+
+## Latency: what was tried
+
+One switch at a time, before the changes to the forwarded path:
+
+| Change | Host wait, s | p50, ms | p99, ms | Server CPU, s | Decision |
+| --- | --- | --- | --- | --- | --- |
+| None | 4 | 2.6, 2.1 | 13.5, 7.5 | 160 | |
+| No pacing of a busy client on a fast network | 3 | 2.0, 1.6 | 21.5, 9.7 | 166 | Kept for the median |
+| 16 client I/O threads instead of 4 | 25 | 2.7, 2.2 | 16.7, 10.4 | 162 | Kept for the peak rate |
+| A scheduler slice of 100 µs for the threads on the path (`sched_setattr`) | 5 | 2.7, 2.2 | 17.3, 10.4 | 161 | Dropped |
+| All three | 2 | 1.4, 1.1 | 19.5, 8.5 | 175 | |
+
+None moved the p99, so the forwarded path was redesigned:
+
+1. **Forward before the barrier.** The leader runs its own barrier after the request arrives, so the first one is needless for a
+   key that is already stale. A request of up to 64 keys is read twice: the first read only routes. Keeping the first read's
+   answers would need a check of the evidence changes since, so large requests are read once, after the barrier.
+2. **Use the barrier lane.** Forwarded lookups and their replies left the node loop for a peer I/O thread, and came back to it.
+3. **Overtake the shard loop's queue**, where confirmed tasks waited 1.1 to 3.5 ms at p90. A lookup still waits for the running task.
+
+These runs have 12 shards instead of 6, 16 I/O threads and the new record format:
+
+| Configuration | Host wait, s | p50, ms | p99, ms | Forwarded path p50 / p90, ms | Recovery, ms |
+| --- | --- | --- | --- | --- | --- |
+| With pacing, and without the three changes | 12 | 4.8, 3.2 | 25, 20 | 5.2 / 14.1, after a barrier of 1.2 / 4.8 | 3,368, 3,294 |
+| The defaults | 1 | 2.9, 2.4 | 56, 27 | 5.2 / 17.7 | 3,318, 3,283 |
+| The same, with one carrier thread for each worker process instead of two | 2 | 1.7, 1.5 | 17, 15 | 2.6 / 7.7 | 3,420, 3,339 |
+
+**The target is still missed, and the p99 is worse than at the start.** The three changes shortened their own stages (the way to the
+leader from 186 to 88 µs at p50, the shard queue from 2.1 to 1.6 ms at p90), but showed no gain in the p99, and were not timed one by
+one. Run-queue delay grew to about 18 cores' worth. The node loops now wait for a core about as long as they run, and the barrier's p50 rose
+from 0.4 to 0.8-1.2 ms. The additional shard and I/O threads are the likely cause, which no run has separated. The third row supports
+it: fewer wake-ups in the workers alone halved the forwarded path. Without a storm, the p99 of a second is as low as 1.2 to 1.8 ms,
+against 3.3 ms before.
+
+A series of eight runs was lost to host waits of 71 to 482 s, which raised every p99 to 32-531 ms. In it, platform threads for the
+worker slots, ZGC for all clients, and `-XX:PerMethodTrapLimit=0` against deoptimization each looked worse than the defaults, but
+that series decides nothing. The AOT cache was not tried: it needs a training run of a cluster in every build.
+
+## Peak rate
+
+The report's format prescribes single-key SDK calls, so the generator does not use `lookupAll`.
+
+- **Too few threads.** Twelve clients and twelve I/O threads cannot fill 32 cores. The same 24,576 outstanding lookups are now spread
+  over 32 clients. PostgreSQL has 64 connections.
+- **Cache misses, not encoding.** Reading local copies was 75% of the I/O threads' time, and Protocol Buffers about 12%; on the client,
+  messages were about 20%. A columnar wire format was therefore not built.
+- **The prefetches did nothing.** The profile showed the misses in the later read. C2 removes a load whose result is unused, even
+  `getAcquire`: 2.3 ns for a random load in 512 MB, against 20 ns once the result is compared. `CurrentCopyReader` adds a stage for
+  the evidence versions of 64 keys, where there was one for a single key.
+- **The tables had no huge pages.** With `glibc.malloc.hugetlb=1` alone, `smaps_rollup` showed 6 to 10 MB of a node's 590 MB of
+  anonymous memory in huge pages. The earlier test had allocated 1 GB in one piece, which gets a mapping of its own, while the tables'
+  pieces come from thread arenas. With `malloc.options` it is 559 to 584 of 642 to 665 MB. ZGC's heap still has none, because it is shared memory.
+
+| Tunables besides `hugetlb=1`, in a test program | Anonymous memory, MB | In huge pages, MB |
+| --- | --- | --- |
+| None | 233 | 18 |
+| `mmap_threshold` of 1 MiB | 233 | 84 |
+| `top_pad` of 64 MiB | 377 | 354 |
+| `arena_max=1`, which puts all threads on one lock | 233 | 215 |
+| `top_pad` of 64 MiB, `mmap_threshold` of 32 MiB, `arena_max=8` (chosen) | 279 | 264 |
+
+On the whole `compare.json` graph for 6 s, adding one change at a time. These runs ended before the history check.
+
+| Change | Host wait, s | Lookups/s | Per server CPU second |
+| --- | --- | --- | --- |
+| The new record format, with working record prefetches | 31 | 2,711,000 | 424,000 |
+| 16 I/O threads and 32 clients | 23 | 5,594,000 | 408,000 |
+| Evidence versions prefetched for 64 keys | 12 | 6,427,000 | 434,000 |
+| Huge pages | 8 | 6,803,000 | 466,000 |
+
+The host wait fell from run to run, so the last two gains are upper bounds. The target of 500,000 per CPU second is missed. In a profile
+on a busy machine, loads of table slots are still 22% of the I/O threads' time, mostly for evidence versions.
+
+## Gaps in VALID lookups
+
+The report's gap used to end with any answer, and now ends only with a VALID one. Each node in turn, 1 s into a storm:
+
+| Fault | Gap, ms |
+| --- | --- |
+| Paused for 2 s | 29, 30, 16 |
+| Killed, and restarted after 1 s | 218, 38, 32 |
+
+The 218 ms came 4 s after the kill, while the restarted node was rejoining. The cause is not known. One candidate is that the SDK
+counts a reconnected node as healthy before it has answered a probe.
