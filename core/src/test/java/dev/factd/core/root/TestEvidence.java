@@ -1,0 +1,15 @@
+package dev.factd.core.root;
+
+import com.google.protobuf.ByteString;
+
+/** Writes to an evidence table for the tests of other packages. */
+public final class TestEvidence {
+  private TestEvidence() {}
+
+  /** Applies one revision that changes the key {@code hash}. */
+  public static void changeKey(EvidenceTable table, long hash) {
+    long revision = table.getRevision() + 1;
+    table.put(hash, new RootRecord(ByteString.EMPTY, revision, revision, false, ByteString.EMPTY));
+    table.setRevision(revision);
+  }
+}
