@@ -89,3 +89,38 @@ SOFAJRaft 1.4.1, Netty 4.2.21 and grpc-java (1.85.0-SNAPSHOT, as 1.85.1 had no s
 - Function names have no bound.
 - An input's closure above 64 MiB is dropped between nodes, and its dependent stays stale.
 - A replaced off-heap table is freed only when the garbage collector finds its owner, and off-heap use triggers no collection.
+
+## Compact records, commit validation and log retention
+
+A fourth reviewer, who wrote none of the code, read the changes since 47dea62 in `core`, `client`, `worker`, `raft` and the server's
+gRPC and runtime packages against DESIGN.md. No wrong VALID answer, lost write, lost notice or unsafe memory access was found.
+
+| Finding | Outcome |
+| --- | --- |
+| A task kept its decoded record until it ended, so every fact that had failed, was parked or lacked a worker held a heap copy of its value. Found by reading. | Fixed: a task drops the record when it stops running. `TaskTest`. The cost of reloading it after a wait was not measured. |
+| No test compared the two shortcuts of the staleness check with a full check. | `StalenessCheckTest` does, also while a second thread overwrites the recent changes. It found no bug. |
+| A commit that is validated by recent changes misses a change that the node loop has stored and not yet counted. | Left. That revision is incomplete on this node, so no barrier has passed it, and P3 allows an overlapping commit. The fact is then STALE, and its postings exist before the change is processed. |
+| A define whose `base_revision` is 0 is not ordered against deletes. | Left. The SDK sends 0 only if it read the revision before the cluster's first entry. |
+| Awaited results always precede other results in `ResultQueue`. | Left. A steady flow from other workers could delay a worker's results until its leases expire, which the fence makes safe. Not reproduced. |
+| `Dispatcher` has 422 lines, the simulation's `Replica` 494 and `Participants` 405. | Left. `Node`, `RootReplica` and `ShardLeader` are below 400. |
+
+| Argument | Why it holds |
+| --- | --- |
+| `FactRecord.findChangedEntry` skips fact keys and functions. | `newestDefinitionRevision` rises before a row is stored, and `validatedRevision` is read before validation. |
+| `Computation.changeCount` | It is read before any version, every input is checked against the local table after it, and a change is counted after it is stored. A snapshot raises the count before the revision, which forces a full check. |
+| A reader has the words of its record. | A word is logged before the record, and a reader loads the dictionary after the bytes. |
+| `Task.record` is the latest record. | A commit, redefinition or delete ends the task, and a sweep clears the field. |
+| Raw addresses | An arena frees nothing while its table is reachable, and a handle's address and length are one word. |
+| A lookup is forwarded before its barrier, or overtakes queued tasks. | The leader runs its own barrier, reads the root row itself, and waits for a pending write. |
+| The log is deleted through the newest snapshot. | The snapshot is durable first, so a wrong replicated index costs only a transfer. |
+
+| Changed test | Verdict |
+| --- | --- |
+| `OutboxTest`: facts become stale after the quota is reached. | Stricter: one lease after the quota fails it. |
+| `WriteTest`: values are ordered by sequence. | As strict: the server orders by sequence, and gaps and the overlap flag are now checked. |
+| `HttpApiTest`: an unknown subscription may be an error event. | Weaker: a server that always answered 200 passed. Now 200 needs a heartbeat before the error. |
+| `BackupUnderLoadTest`: one rate is constant. | A named fact must be VALID, which is stricter. That fact alone satisfies the old assertion, which depended on timing. Every VALID value is still checked. |
+| `LeaseExpiryTest`: the second claim follows the pause. | The same assertions. A long lease beside an idle worker is now covered only in the simulation. |
+| `GrpcServerTest` has no 30 s timeout. | No assertion changed; the global timeout detects a hang. |
+| `VerifyTest`, and peak phases that repeat an empty window | The same assertions. The repetition has no test, and would hide a stall of up to nine windows from `BenchCommandTest`. |
+| `EvidenceLog`, `RestoreTest`, `FactdClientTest`, `FeaturesTest` | As strict or stricter. |
