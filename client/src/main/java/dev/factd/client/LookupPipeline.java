@@ -171,7 +171,7 @@ final class LookupPipeline implements Cluster.Listener {
     long delayNanos =
         top == null || pendingCount == 0 || cluster.isClosed()
             ? 0
-            : pacing.getDelayNanos(top.stackDepth, streams.size(), System.nanoTime());
+            : pacing.getDelayNanos(top.stackDepth, pendingCount, streams.size(), System.nanoTime());
     if (delayNanos > 0) {
       cluster.schedule(this::drainSubmissions, delayNanos);
     } else {
