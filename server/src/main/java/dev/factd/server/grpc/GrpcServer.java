@@ -33,7 +33,7 @@ public final class GrpcServer implements Closeable {
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 30;
 
   /** Lookups run on these threads, so they bound the peak rate. See journal/lookup-path.md. */
-  private static final int MAX_IO_THREAD_COUNT = 16;
+  private static final int MAX_IO_THREAD_COUNT = 8;
 
   private final EventLoopGroup ioLoops =
       new MultiThreadIoEventLoopGroup(
