@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
  */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ServerOptions {
-  private static final int DEFAULT_SHARDS_PER_NODE = 4;
+  private static final int DEFAULT_SHARDS_PER_NODE = 3;
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
   private static final int MIN_SNAPSHOT_BYTES = 1024;
@@ -74,7 +74,7 @@ public final class ServerOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "The shard count of a new cluster. Default: 4 for each node.")
+      description = "The shard count of a new cluster. Default: 3 for each node.")
   @Nullable Integer shardCount;
 
   @Option(

@@ -91,7 +91,7 @@ final class ServerOptionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, '', 4, 1", "3, '', 12, 3", "5, '', 20, 3", "5, --replicas 5, 15, 5"})
+  @CsvSource({"1, '', 3, 1", "3, '', 9, 3", "5, '', 15, 3", "5, --replicas 5, 15, 5"})
   void derivesTheLayoutFromTheNodeCount(
       int nodeCount, String flags, int shardCount, int replicaCount) {
     ServerOptions options = parseOptions(REQUIRED + formatNodes(nodeCount) + " " + flags, Map.of());
