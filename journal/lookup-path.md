@@ -46,8 +46,8 @@ One switch at a time, before the changes to the forwarded path:
 | Change | Host wait, s | p50, ms | p99, ms | Server CPU, s | Decision |
 | --- | --- | --- | --- | --- | --- |
 | None | 4 | 2.6, 2.1 | 13.5, 7.5 | 160 | |
-| No pacing of a busy client on a fast network | 3 | 2.0, 1.6 | 21.5, 9.7 | 166 | Kept for the median |
-| 16 client I/O threads instead of 4 | 25 | 2.7, 2.2 | 16.7, 10.4 | 162 | Kept for the peak rate |
+| No pacing of a busy client on a fast network | 3 | 2.0, 1.6 | 21.5, 9.7 | 166 | Reverted: the p99 matters more |
+| 16 client I/O threads instead of 4 | 25 | 2.7, 2.2 | 16.7, 10.4 | 162 | 8 in the end |
 | A scheduler slice of 100 µs for the threads on the path (`sched_setattr`) | 5 | 2.7, 2.2 | 17.3, 10.4 | 161 | Dropped |
 | All three | 2 | 1.4, 1.1 | 19.5, 8.5 | 175 | |
 
@@ -73,6 +73,10 @@ one. Run-queue delay grew to about 18 cores' worth. The node loops now wait for 
 from 0.4 to 0.8-1.2 ms. The additional shard and I/O threads are the likely cause, which no run has separated. The third row supports
 it: fewer wake-ups in the workers alone halved the forwarded path. Without a storm, the p99 of a second is as low as 1.2 to 1.8 ms,
 against 3.3 ms before.
+
+With pacing again, 8 I/O threads and 9 shards, the p99 of the second and third storm was 36 and 18 ms; with 6 shards 19 and 20; and with 9
+shards and one carrier thread for each worker process 15 and 7. The benchmark keeps two carriers. [scheduling.md](scheduling.md) has the
+choice of the defaults.
 
 A series of eight runs was lost to host waits of 71 to 482 s, which raised every p99 to 32-531 ms. In it, platform threads for the
 worker slots, ZGC for all clients, and `-XX:PerMethodTrapLimit=0` against deoptimization each looked worse than the defaults, but

@@ -24,15 +24,73 @@ the backlog of the write phase drained in about 14 s instead of 45.
 **Visiting every lane on each tick** for the repair report took 12% of the shard threads under a backlog. A report
 now covers the 128 keys that changed last.
 
-## Left
+Unless stated, each figure below is one run on 32 vCPUs with the `fulwood-small` graph: two storms, then churn with a third storm.
+Runs on a busy machine moved every figure more than the changes did, so small differences mean nothing.
 
-Under churn a lane goes by depth, so each window first repairs all inputs again, and little is left for the facts
-that depend on them. Ordering the deepest facts by their first input, the same on every shard, would let one window
-finish whole families. It was not built.
+## Churn
 
-## The reserved turn never found a worker
+A lane went by depth, so each window first repaired all 50,000 inputs again, and the longest stale time was 12.3 to 12.9 s.
 
-A test of "one lease in eight is reserved" counted 0 repairs of other facts during 210 repairs with waiting lookups, where
-30 were expected. Awaited tasks fill a worker to twice its capacity, and the reserved turn asked for a worker below its
-capacity. It also counted polls that returned nothing. The turn now uses the capacity of awaited tasks while any is
-queued, and `PriorityTest` requires 25 to 35. Its cost for the latency of waiting lookups was not measured.
+| Design | Shards | Longest stale time, s | Unrelated storm, over its floor |
+| --- | --- | --- | --- |
+| By depth; one turn in eight deepest first | 12 | 15.9 | 2.98 |
+| Deepest first, sorted by first input; one turn in eight lowest first | 12, 6 | 16.9, 13.0 | 3.30, 1.89 |
+| By depth, with the first bug below fixed | 12 | 14.8 | 4.50 |
+| **By change, then depth, then first input** | 12, 9, 6 | 11.3, 9.3, 9.2 | 2.45, 2.04, 2.01 |
+
+The second design failed, probably because its reserved turns alone repaired most inputs in every window. The last one needs no sort
+and no special case: the facts that one change made stale again are the previous window's, inputs and dependents alike, and 32 buckets of
+the first input's hash keep the shards on the same families. Its runs also include the shared messages below, and churn for 21 s, not 25.
+
+- **A storm was taken for churn** if a lookup created a task in its lane before the leader had processed the change. That shard's lane
+  then yielded its turns. It was found by reading, as a cause of the unrelated storm's occasional 3 to 3.5 times the floor. The third row
+  shows that it was not the only cause.
+- **The reserved turn never found a worker** while waiting lookups kept arriving, because awaited leases fill a worker to twice its
+  capacity. A scenario test got 0 of 30 expected repairs.
+
+## Waiting lookups
+
+A worker with one slot prefetches up to 64 ms of leases, and a lookup often waits for an input that is already among them. A `Promotion`
+now moves that lease to the front, and an awaited lease goes to the one of eight workers that was heard last, which is the least likely to be
+inside a long function. Together, with 12 shards, the stale-hit p99 of the first storm, the second, and churn went from 365, 98 and 328 ms to
+306, 96 and 170. The earlier run waited seven times as long for the host, so the gain is not established.
+
+## Results under overload
+
+Results used to queue in the shard's loop, ahead of lookups and applied entries. They now wait in their own queue, and awaited ones go
+first. The first version reordered the batches of one stream, and the simulation failed within 13 seeds: a commit overtook the release of
+its lease. This was not timed by itself. `wide-pool`'s stale-hit p99 was 725 to 967 ms before it and the changes above, and 371 to 980 after.
+
+## Messages
+
+In a normal storm a commit costs the servers about three times the CPU that it costs at peak, because nearly each travels in its own
+messages. Leases without a priority now wait 1 ms for those of the node's other shards, and outcomes wait up to 25 ms for the next lease.
+Server CPU went from 694 to 646 s, together with the last churn design. Under a backlog a worker also gets its share of leases in one
+message, instead of one lease in turn; that was not timed by itself.
+
+## Shard count and I/O threads
+
+A shard's leader is one thread, so shards bound the peak. Each also adds log entries and wake-ups, which a storm's lookups pay for.
+
+| Shards on 3 nodes | 6 | 9 | 12 |
+| --- | --- | --- | --- |
+| Peak commits/s, early, with 4 I/O threads | 336,000 | | 559,000 |
+| Peak commits/s, half graph, 8 I/O threads | | 454,000 | 490,000 |
+| Stale-hit p99 in churn, ms | 114 | 143 | 269 |
+| Lookup p99 over the whole run, ms | 19 | 32 | 87 |
+
+Three shards a node is the default: it is the smallest count that is above twice PostgreSQL's peak. With 9 shards, 8 client I/O threads
+reached 6.5 million lookups and 454,000 commits a second, and 16 threads 5.9 million and 410,000.
+
+## The rows that are still missed
+
+Profile of the peak, as shares of the servers' CPU: shard loops 46%, client I/O 12%, compilation 11%, snapshots 7%, the node loop 6%, log
+writes 4% and peer I/O 4%. Within the shard loops: validating and encoding commits 37%, starting tasks 31%, applying entries 11%, finding
+stale facts 6% and watches 5%. No function dominates. `wide-pool` is bound by the same rate: 300,000 commits in 0.6 s need about 700,000 a
+second from a standing start. Designs tried: smaller records with batched reads ([record-format.md](record-format.md)), more shards, and
+generational Shenandoah for its huge pages (136,000 commits/s against ZGC's 155,000, on a busy machine). Encoding leases without Protocol
+Buffers objects would save an estimated 8%, and was not built.
+
+In `wide-fan-in`, a storm of 120 facts takes 5 times its floor. Its deepest functions run for up to 800 ms, and background writes to
+different keys supersede them, which no hold can prevent. In `dynamic-routing`, a storm that changes which inputs are read takes 3 to 6 times
+its floor, which counts no round trip for a read and no parked run. Neither was improved.
