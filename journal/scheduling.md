@@ -84,7 +84,7 @@ reached 6.5 million lookups and 454,000 commits a second, and 16 threads 5.9 mil
 
 ## The rows that are still missed
 
-Profile of the peak, as shares of the servers' CPU: shard loops 46%, client I/O 12%, compilation 11%, snapshots 7%, the node loop 6%, log
+Profile of the peak (6 shards, 18 cores of a busy machine, before the changes of this page), as shares of the servers' CPU: shard loops 46%, client I/O 12%, compilation 11%, snapshots 7%, the node loop 6%, log
 writes 4% and peer I/O 4%. Within the shard loops: validating and encoding commits 37%, starting tasks 31%, applying entries 11%, finding
 stale facts 6% and watches 5%. No function dominates. `wide-pool` is bound by the same rate: 300,000 commits in 0.6 s need about 700,000 a
 second from a standing start. Designs tried: smaller records with batched reads ([record-format.md](record-format.md)), more shards, and
