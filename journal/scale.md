@@ -129,6 +129,13 @@ The first row was blamed on the servers. But a client with 768 calls for 48 node
 the servers scale, and small clients of a large cluster pay for a packet every few lookups. A client could send to a third of the nodes, since
 each shard has three replicas; that was not tried. The two rows are of different commits, but the lookup path did not change between them.
 
+## The soak
+
+Three runs of 30 minutes had no violation. In the first, resident memory still rose by 14 MiB a minute at the end, over all three nodes, and the live heap
+was steady at 300 to 500 MiB a node. The second, with native memory tracking, showed the growth outside the heap: 200 to 280 MiB a node between minutes 10 and 29,
+of which the JVM accounted for at most 60. It stopped near minute 23, and in the third run near minute 15. That fits fragmentation of malloc's arenas, which was
+not verified. Nothing longer was run.
+
 ## The benchmark's own CPU time
 
 In a profile of `--peak` on 500,000 facts, on shared cores, the benchmark's functions and history recording were 6% of a worker process and 4% of a
