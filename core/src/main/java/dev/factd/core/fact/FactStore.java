@@ -88,6 +88,14 @@ public final class FactStore {
     return isCurrent(record) && swept >= evidence.getDroppedThrough();
   }
 
+  /**
+   * Whether tombstones are dropped whose sweep this replica lacks, which voids earlier results of
+   * {@link #isCurrent}. A leader lacks a sweep only if it is deposed. Runs on the shard loop.
+   */
+  public boolean lacksSweep() {
+    return sweptRevision < evidence.getDroppedThrough();
+  }
+
   /** Starts to load what {@link #isCurrent} reads for these records into the cache. */
   public void prefetchVersions(List<FactRecord> records) {
     records.forEach(record -> record.getListedClosure().prefetchVersions(evidence));

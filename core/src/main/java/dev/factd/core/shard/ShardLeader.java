@@ -309,14 +309,27 @@ public final class ShardLeader {
       case EXPLAIN ->
           inspector.explain(
               request.getExplain().getKey(),
-              response -> replier.accept(createExplainReply(response)),
+              response -> replyUnlessSweepIsMissing(createExplainReply(response), replier),
               refuse);
       case SCAN ->
           log.afterApplied(
-              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
+              () ->
+                  replyUnlessSweepIsMissing(
+                      reply.setScan(inspector.scanFacts(request.getScan())), replier),
+              refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
       case REQUEST_NOT_SET -> refuse.run();
+    }
+  }
+
+  /** Without a sweep, a deposed leader may have described a stale fact as VALID. */
+  private void replyUnlessSweepIsMissing(
+      ShardReply.Builder reply, Consumer<ShardReply.Builder> replier) {
+    if (store.lacksSweep()) {
+      refuseRequest(replier);
+    } else {
+      replier.accept(reply);
     }
   }
 

@@ -14,11 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Network;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -104,6 +106,30 @@ class LaggingEvidenceTest {
       assertThat(context.getReplica(SHARD_LEADER, SHARD_GROUP).isLeader()).isTrue();
       assertThat(quoteWorker.hasJob()).as("a run has read the stale input").isFalse();
       assertThat(context.lookupFact(0, quote).getStatus()).isEqualTo(FACT_STATUS_STALE);
+    }
+  }
+
+  @SeededTest
+  void deposedLeaderWithoutSweepDoesNotAnswerWaitingLookupAsValid(long seed) {
+    try (TestCluster context = createCluster(seed, 1)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      worker.close();
+      context.putEvidence("rate", 2);
+      CompletableFuture<LookupResult> lookup = context.startLookup(SHARD_LEADER, "quote", 1_000);
+      context.runFor(100);
+
+      // The wait ends while both leaders are paused, and the deposed one resumes first.
+      context.cluster.getNode(SHARD_LEADER).getShardLoop(0).pause(900 * MILLISECOND);
+      context.network.dropMessages(matchNode(SHARD_LEADER, SHARD_GROUP));
+      context.writeChange(DELETE_RATE);
+      context.electLeader(SHARD_GROUP, 1);
+      context.runFor(500);
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+      context.cluster.getNode(1).getShardLoop(0).pause(1_000 * MILLISECOND);
+
+      assertThat(context.waitFor(lookup).getStatus()).isEqualTo(FACT_STATUS_STALE);
     }
   }
 
