@@ -68,3 +68,11 @@ coordinator to the load generators, since 400 million of each would have taken i
   rejected, so only the check of *rejected* attempts' inputs showed it. The next two seeds had accepted commits and
   wrong VALID answers on every node. It needed no fault, only churn on an overloaded machine (load average 200 on 32
   cores). Fixed by writing only a key's last value of a revision to the evidence table.
+
+## A lease attributed to the wrong node
+
+`factd verify --seed 1` once reported 144 violations of P5, all for one shard and term: leases and commits during a partition of node 0.
+The history had node 0 as the leader of term 3 and, 3 s later, of term 4, when leadership returns to the shard's first leader. A status took
+`is_leader` from the shard's loop and `term` from the Raft thread, so a leader that had just voted for its successor claimed the successor's
+term. The recorder kept that first claim and ignored the second, so the history cannot name the true leader. A leader now reports the term
+that it leads, and two claims of one term fail the run.

@@ -1,5 +1,6 @@
 package dev.factd.bench.verify;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.factd.bench.run.Run;
@@ -9,8 +10,8 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Slots;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Records which node leads each shard in each term, because a worker does not learn which node
@@ -22,7 +23,7 @@ final class LeadershipRecorder {
   private record ShardTerm(int shard, long term) {}
 
   private final Run run;
-  private final Set<ShardTerm> recordedTerms = new HashSet<>();
+  private final Map<ShardTerm, Integer> leaderIds = new HashMap<>();
 
   LeadershipRecorder(Run run) {
     this.run = run;
@@ -43,7 +44,7 @@ final class LeadershipRecorder {
     for (ShardStatus shard : status.getShardsList()) {
       long term = shard.getReplica().getTerm();
       if (shard.getReplica().getIsLeader()
-          && recordedTerms.add(new ShardTerm(shard.getShard(), term))) {
+          && addLeader(new ShardTerm(shard.getShard(), term), nodeId)) {
         for (int fact = 0; fact < run.getGraph().getFactCount(); fact++) {
           if (Slots.getShard(run.getGraph().getFactKey(fact).getBytes(UTF_8), shardCount)
               == shard.getShard()) {
@@ -52,5 +53,17 @@ final class LeadershipRecorder {
         }
       }
     }
+  }
+
+  /** Returns false if the term is known. A second leader of one term fails the run. */
+  private boolean addLeader(ShardTerm term, int nodeId) {
+    Integer knownId = leaderIds.putIfAbsent(term, nodeId);
+    checkState(
+        knownId == null || knownId == nodeId,
+        "nodes %s and %s both lead %s",
+        knownId,
+        nodeId,
+        term);
+    return knownId == null;
   }
 }

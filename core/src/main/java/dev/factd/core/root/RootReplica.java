@@ -266,7 +266,7 @@ public final class RootReplica implements StateMachine {
       return;
     }
     status
-        .setRoot(describeReplica(group, leader != null, appliedIndex))
+        .setRoot(describeReplica(group, leader == null ? null : leader.term, appliedIndex))
         .setTombstoneCount(state.table.getTombstoneCount());
     if (leader != null) {
       leader.coalescer.fillStatus(status);
@@ -274,12 +274,17 @@ public final class RootReplica implements StateMachine {
   }
 
   /** Describes a replica of any group. */
+  /**
+   * A leader reports the term that it leads. It may already have voted in a later one, which
+   * another node leads.
+   */
   public static ReplicaStatus describeReplica(
-      ConsensusGroup group, boolean isLeader, long appliedIndex) {
+      ConsensusGroup group, @Nullable Long leaderTerm, long appliedIndex) {
     long term = group.getVotingTerm();
+    long followerTerm = term == ConsensusGroup.RECOVERING ? 0 : term;
     return ReplicaStatus.newBuilder()
-        .setIsLeader(isLeader)
-        .setTerm(term == ConsensusGroup.RECOVERING ? 0 : term)
+        .setIsLeader(leaderTerm != null)
+        .setTerm(leaderTerm != null ? leaderTerm : followerTerm)
         .setAppliedIndex(appliedIndex)
         .setIsRecovering(term == ConsensusGroup.RECOVERING)
         .setRecoveryDetail(group.describeRecovery())

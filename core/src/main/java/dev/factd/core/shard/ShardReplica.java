@@ -213,7 +213,9 @@ public final class ShardReplica implements StateMachine {
     ShardStatus.Builder status =
         ShardStatus.newBuilder()
             .setShard(shard)
-            .setReplica(RootReplica.describeReplica(getGroup(), current != null, appliedIndex))
+            .setReplica(
+                RootReplica.describeReplica(
+                    getGroup(), current == null ? null : current.term, appliedIndex))
             .setFactCount(store.getTable().getSize())
             .setMemoryBytes(store.getMemoryBytes())
             .setOutboxBytes(store.getOutbox().getByteCount())

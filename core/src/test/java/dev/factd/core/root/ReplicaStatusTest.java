@@ -1,0 +1,27 @@
+package dev.factd.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.protocol.ReplicaStatus;
+import org.junit.jupiter.api.Test;
+
+class ReplicaStatusTest {
+  private final ConsensusGroup groupInTerm4 =
+      Reflection.newProxy(
+          ConsensusGroup.class,
+          (_, method, _) -> method.getName().equals("getVotingTerm") ? (Object) 4L : "");
+
+  @Test
+  void leaderThatHasVotedForItsSuccessorReportsTheTermThatItLeads() {
+    assertThat(RootReplica.describeReplica(groupInTerm4, 3L, 0))
+        .isEqualTo(ReplicaStatus.newBuilder().setIsLeader(true).setTerm(3).build());
+  }
+
+  @Test
+  void followerReportsItsVotingTerm() {
+    assertThat(RootReplica.describeReplica(groupInTerm4, null, 0))
+        .isEqualTo(ReplicaStatus.newBuilder().setTerm(4).build());
+  }
+}
