@@ -273,10 +273,9 @@ public final class RootReplica implements StateMachine {
     }
   }
 
-  /** Describes a replica of any group. */
   /**
-   * A leader reports the term that it leads. It may already have voted in a later one, which
-   * another node leads.
+   * Describes a replica of any group. A leader reports the term that it leads. It may already have
+   * voted in a later one, which another node leads.
    */
   public static ReplicaStatus describeReplica(
       ConsensusGroup group, @Nullable Long leaderTerm, long appliedIndex) {
