@@ -1,6 +1,7 @@
 package dev.factd.consensus.rejoin;
 
 import dev.factd.consensus.Members;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -184,7 +185,7 @@ public final class Rejoin {
     }
     if (floor == null) {
       return "waiting for the log positions of nodes "
-          + survey.listSilentVoters(getMembership())
+          + listSilentVoters()
           + ", because this disk may be out of date";
     }
     LogPosition target = getCatchUpTarget();
@@ -202,9 +203,42 @@ public final class Rejoin {
     return survivors.isEmpty() ? membership : membership.restrictTo(survivors);
   }
 
+  /**
+   * Returns the newest configuration, and that of each of its voters that may have left the group
+   * and been opened again. The change that removed such a replica may be known only to the voters
+   * that it was opened with. A majority of restored voters would have revealed that change.
+   */
+  private List<Membership> listSurveyedMemberships() {
+    Membership newest = getMembership();
+    List<Membership> memberships = new ArrayList<>(List.of(newest));
+    if (survivors.isEmpty() && !survey.hasRestoredMajority(newest)) {
+      for (int voter : newest.listAllVoters()) {
+        PositionReply reply = survey.getReplies().get(voter);
+        ReplicaState state =
+            voter == nodeId ? host.readState() : reply == null ? null : reply.state();
+        if (state != null && state.isWaitingToJoin(voter)) {
+          memberships.add(state.membership());
+        }
+      }
+    }
+    return memberships;
+  }
+
+  private Set<Integer> listSilentVoters() {
+    Set<Integer> silentVoters = new TreeSet<>();
+    listSurveyedMemberships()
+        .forEach(membership -> silentVoters.addAll(survey.listSilentVoters(membership)));
+    return silentVoters;
+  }
+
+  private boolean isSurveySufficient(Set<Integer> fencedNodes) {
+    return listSurveyedMemberships().stream()
+        .allMatch(membership -> survey.isSufficient(membership, fencedNodes));
+  }
+
   private void handleSurveyTimeout() {
-    Set<Integer> silentVoters = survey.listSilentVoters(getMembership());
-    if (floor == null && survey.isSufficient(getMembership(), silentVoters)) {
+    Set<Integer> silentVoters = listSilentVoters();
+    if (floor == null && isSurveySufficient(silentVoters)) {
       startSurvey(null, silentVoters);
     } else if (!survey.getQuery().nodesToFence().isEmpty()) {
       startSurvey(null, Set.of());
@@ -218,7 +252,7 @@ public final class Rejoin {
   }
 
   private void sendSurveyQueries() {
-    contacts.addAll(getMembership().listAllVoters());
+    listSurveyedMemberships().forEach(membership -> contacts.addAll(membership.listAllVoters()));
     for (int contact : contacts) {
       if (contact != nodeId && !survey.hasRestoredReply(contact)) {
         host.sendQuery(contact, survey.getQuery());
@@ -228,7 +262,7 @@ public final class Rejoin {
 
   private void evaluateSurvey() {
     Set<Integer> nodesToFence = survey.getQuery().nodesToFence();
-    if (!survey.isSufficient(getMembership(), nodesToFence)) {
+    if (!isSurveySufficient(nodesToFence)) {
       return;
     }
     if (isFoundingBlocked()) {

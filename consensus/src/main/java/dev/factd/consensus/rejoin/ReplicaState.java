@@ -12,4 +12,13 @@ public record ReplicaState(
   boolean isEmpty() {
     return term == 0 && lastEntry.equals(LogPosition.EMPTY);
   }
+
+  /**
+   * Returns whether this state of {@code nodeId} has no entry, and does not list it as a member.
+   */
+  boolean isWaitingToJoin(int nodeId) {
+    return lastEntry.equals(LogPosition.EMPTY)
+        && !membership.listAllVoters().contains(nodeId)
+        && !membership.members().learners().contains(nodeId);
+  }
 }
