@@ -4,6 +4,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import dev.factd.core.table.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The storage of an {@link EvidenceTable}, which a snapshot replaces as a whole. */
 final class EvidenceRows {
@@ -43,6 +44,21 @@ final class EvidenceRows {
       tombstones.enqueue(record.version());
       tombstones.enqueue(hash);
       newestTombstoneRevision = Math.max(newestTombstoneRevision, record.version());
+    }
+  }
+
+  /** Call after rows were put out of version order, as from a snapshot. */
+  void sortTombstones() {
+    long[] tombstoneVersions = new long[tombstones.size() / 2];
+    long[] hashes = new long[tombstoneVersions.length];
+    for (int index = 0; index < hashes.length; index++) {
+      tombstoneVersions[index] = tombstones.dequeueLong();
+      hashes[index] = tombstones.dequeueLong();
+    }
+    LongArrays.quickSort(tombstoneVersions, hashes);
+    for (int index = 0; index < hashes.length; index++) {
+      tombstones.enqueue(tombstoneVersions[index]);
+      tombstones.enqueue(hashes[index]);
     }
   }
 

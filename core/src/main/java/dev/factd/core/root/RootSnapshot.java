@@ -72,6 +72,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       RecordTable.readRecords(
           input, (hash, bytes) -> rows.put(hash, RootRecord.decode(bytes), bytes));
     }
+    rows.sortTombstones();
     List<FeedEntry> unstableEntries = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
       unstableEntries.add(FeedEntry.parseDelimitedFrom(input));

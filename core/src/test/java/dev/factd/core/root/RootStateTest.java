@@ -16,6 +16,9 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +112,24 @@ class RootStateTest {
         .containsExactly(
             WriteOutcome.WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES, WriteOutcome.WRITE_OUTCOME_APPLIED);
     assertThat(state.holdPolicies).hasSize(Limits.MAX_HOLD_POLICY_COUNT);
+  }
+
+  @Test
+  void tombstonesFromASnapshotAreFreedInVersionOrder() throws IOException {
+    RootState state = new RootState(new EvidenceTable());
+    for (int revision = 1; revision <= 100; revision++) {
+      Change.Builder delete = Change.newBuilder().setDeleteFact("quote/" + revision);
+      state.applyEntry(revision, createEntry(createWrite(revision, 1, delete)));
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (RootSnapshot snapshot = new RootSnapshot(state, List.of())) {
+      snapshot.writeTo(output);
+    }
+    EvidenceRows rows = RootSnapshot.read(new ByteArrayInputStream(output.toByteArray())).rows();
+
+    rows.freeTombstones(60, 100);
+
+    assertThat(rows.tombstoneCount).isEqualTo(40);
   }
 
   private static WriteRequest createPolicy(long clientId, String prefix) {
