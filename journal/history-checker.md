@@ -76,3 +76,25 @@ The history had node 0 as the leader of term 3 and, 3 s later, of term 4, when l
 `is_leader` from the shard's loop and `term` from the Raft thread, so a leader that had just voted for its successor claimed the successor's
 term. The recorder kept that first claim and ignored the second, so the history cannot name the true leader. A leader now reports the term
 that it leads, and two claims of one term fail the run.
+
+## Earlier runs
+
+None had a violation, and all converged. [docs/verification.md](../docs/verification.md) has the method and the present figures.
+Three runs were stopped unfinished when a fix superseded their commit: seeds 305 and 306, and 326.
+
+| Commit | `factd verify` seeds | Minutes | Node and outbox faults | Operations checked |
+| --- | --- | --- | --- | --- |
+| `a719deb` | 101 to 120 | 60 | 239 | 11,438,309 |
+| `6e22e89` | 121 to 124 | 8 | 46 | 2,310,999 |
+| `5b4f587` | 201 to 212 | 24 | 140 | 6,865,226 |
+| `bf341ea` | 301 to 304 | 8 | not summed | not summed |
+| `956e052` | 321 to 325, 327, 328 | 14 | not summed | not summed |
+
+| Commit | Seed on separate machines | Operations checked |
+| --- | --- | --- |
+| `addbce7` | 101 | 11,422,287 |
+| `2cb8de0` | 202 | 11,404,798 |
+| `bf341ea` | 401 | 14,379,185 |
+| `956e052` | 403, 404, 405 | 15,422,928; 15,109,832; 16,306,441 |
+
+The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of these runs found. Only [large ranges of simulation seeds](simulation.md#large-seed-ranges) did.

@@ -69,6 +69,30 @@ before their first floor.
 The simulation has no membership change. `RandomFaultTest` mixes those with crashes, empty disks and
 partitions on real sockets; 150 seeds passed (`-Draft.seedCount=150`).
 
+## A voter that lags behind a membership change
+
+Seed 3112614 of the whole-cluster simulation lost committed entries with one damaged disk. A shard's voters changed from A, B, C
+to A, C, D while C was paused. B deleted its replica, and opened an empty one when the shard was to move back. A then returned with an
+old disk. A, B and C all replied, so the survey was complete for the old configuration, and they elected C. The rule assumed that only
+a fault empties a replica, but a move does too.
+
+An empty replica that is no member of its own configuration now makes a survey also cover that configuration, unless a majority of
+restored voters has replied.
+
+| Version | Seeds that stall | Why |
+| --- | --- | --- |
+| Before | 2 of 600,000 | Other causes |
+| Any empty replica that is no voter in its own configuration | 3 of 3,000 | A wiped root learner knows only the founding voters, which may be removed. |
+| Only non-members, and only without a restored majority (chosen) | 34 of 300,000 | A survey cannot tell whether the empty replica's configuration is older or newer than the log's. If it is older, it names a node that has left. |
+
+So the fix trades one loss of data in 900,000 seeds for a stall in 9,000, which needs an operator. It is also partial: it does not apply
+once B has copied the first entries, nor if a demoted root voter loses its disk (seed 5036571).
+
+Not built, and probably better: end a move only when every new voter has the new configuration, so that no lagging voter outlives the
+old replicas. That needs the followers' match indexes in the consensus interface. Asking restored voters again after a survey's timeout
+is a one-line change that ends the stall of seed 4258731, and 10 of the 35 failed seeds of `aaab202` pass with it. It has not been through
+the fault runs, so it is not applied.
+
 ## Overrides
 
 `isDiskTrusted` sets the floor to the local term and skips the surveys. `survivors` runs the surveys among
