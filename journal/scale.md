@@ -94,7 +94,10 @@ Each column has different machines, so the slower plain storms of the last one m
   160-240 ms, against 10 ms before. At 48 MiB/s the rebuild took 87 s instead of 34 s, and most seconds stayed below 50 ms. Four had 83 to
   297 ms, for a cause that was not found, so the default stays.
 - **Shards.** On the same 6 servers, peak commits were 237,000/s with 2 shards a node and 307,000/s with 4, and lookups 2.8 and 2.9 million/s.
-  The first two columns agree. The default is now 4. More were not tried.
+  The first two columns agree. The default became 4, and then 3 for the sake of one machine ([scheduling.md](scheduling.md)). Neither 3 nor more than 4
+  were measured on separate machines.
+- **One machine.** The only attempt, at `956e052`, shared its 32 vCPUs with other test runs (load average up to 374). It had loaded 25.6 million facts
+  after 600 s and was stopped. It gives no figure.
 
 ## 48 servers, 400 million facts
 
