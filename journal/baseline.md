@@ -1,7 +1,44 @@
 # The first working version as a baseline
 
-The tag `first-working` is commit `60e31e7ad503023a016715596b5a0899df5a8819`. It is compared here with commit
-`a719deb`, on 32 vCPUs of AMD EPYC under nested virtualization, with all processes on one machine.
+The tag `first-working` is commit `60e31e7ad503023a016715596b5a0899df5a8819`. All runs are on 32 vCPUs of AMD EPYC under nested
+virtualization, with all processes on one machine.
+
+## Against `bf341ea`
+
+`bin/factd bench --workload workloads/fulwood-small.json` ran alternately on both commits, with `--duration 26` on `first-working`,
+so only the load and the first two storms are comparable. The vCPUs waited 70 / 1 / 1 s for the host in its runs, and 21 / 9 / 18 s in
+the others, which took three times as long. Times are in ms.
+
+| Figure | `first-working` | `bf341ea` |
+| --- | --- | --- |
+| Initial load, s | 26.6 / 16.1 / 16.2 | 10.6 / 10.1 / 9.8 |
+| First storm: recovery | 4,148 / 3,539 / 3,522 | 3,351 / 3,323 / 3,303 |
+| First storm: lookup p99 | 152 / 92 / 185 | 28 / 29 / 19 |
+| First storm: stale-hit p99 | 870 / 698 / 719 | 130 / 143 / 110 |
+| Second storm: recovery | 3,531 / 3,269 / 3,270 | 3,350 / 3,337 / 3,302 |
+| Second storm: lookup p99 | 186 / 51 / 61 | 20 / 9.8 / 8.6 |
+| Second storm: stale-hit p99 | 306 / 204 / 220 | 132 / 74 / 78 |
+
+The second storm's recovery is 1-2% slower than that of `first-working` on a quiet host.
+
+## Earlier figures of docs/performance.md
+
+| Figure | `d96da17` (first five rows) or `a719deb` | `bf341ea` |
+| --- | --- | --- |
+| Storm recovery in `bench/compare`, ms | 3,341 / 3,394 / 3,342 (PostgreSQL 6,239 / 4,954 / 4,855) | 3,298 / 3,314 / 3,290 |
+| Its lookup p99, ms | 9.1 / 12.6 / 6.8 (1.56 / 0.99 / 0.92) | 5.6 / 18.7 / 6.4 |
+| Peak commits/s, 6 shards and then 9 | 259,666 / 242,151 / 259,201 (110,268 / 195,791 / 193,214) | 476,280 / 489,734 / 476,658 |
+| Peak lookups/s, millions | 2.82 / 2.26 / 2.76 (3.10 / 3.33 / 3.32) | 7.06 / 7.01 / 7.37 |
+| Lookups per server CPU second | 457,829 / 345,611 / 403,818 | 509,086 / 509,395 / 521,218 |
+| `fulwood-small`: lookup p99, first and later storms, ms | 9.6-14.5, 4.9-10.8 | 19-29, 5.0-20, which is worse |
+| Stale-hit p99, first and later storms, ms | 128-208, 58-116 | 110-143, 49-132 |
+| Disk, GB | 5.7-6.1 | 2.7-2.8 |
+| `wide-pool`: lookup p99 in a storm, ms | 177-298 | 15-60 |
+| `--duration 26 --peer-delay-ms 1`, one run: recovery; acknowledgement; lookup p99, ms | 3,357 and 3,367; 14.7 and 12.9; 21 and 17 | Not repeated |
+
+## Against `a719deb`
+
+In these runs, a gap in lookups ended with an answer of any status.
 
 ```sh
 bin/factd bench --workload workloads/fulwood-small.json --report report.json

@@ -36,4 +36,4 @@ the pacing of [batching.md](batching.md), fourth storm:
 
 The machine's other load changed between these runs, so they show only a direction. The default is two per
 node. It costs parallelism: peak commits were 311,000 a second with 12 shards in one run, and
-`docs/performance.md` has the figure for 6.
+[baseline.md](baseline.md) has the figure for 6.
