@@ -3,6 +3,7 @@ package dev.factd.bench.run;
 import com.google.common.net.HostAndPort;
 import dev.factd.bench.Credentials;
 import dev.factd.bench.participant.ParticipantCommand;
+import dev.factd.bench.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** How to run a workload. A picocli mixin; code may also set the fields before the run. */
 public final class BenchOptions {
+  private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
+  private static final int CORES_PER_PEAK_GENERATOR = 8;
+
   @Option(
       names = "--peak",
       description = "Ignore the traffic and events, and measure closed-loop throughput.")
@@ -102,4 +106,15 @@ public final class BenchOptions {
       names = "--keep-data",
       description = "Keep the nodes' data, the logs and the history. A failed run keeps them too.")
   public boolean keepsData;
+
+  int chooseLoadGeneratorCount(Workload workload) {
+    if (loadGeneratorCount > 0) {
+      return loadGeneratorCount;
+    }
+    if (isPeak) {
+      return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_PEAK_GENERATOR);
+    }
+    double rate = workload.lookups().stream().mapToDouble(Workload.Lookups::ratePerSecond).sum();
+    return Math.max(1, (int) Math.ceil(rate / LOOKUPS_PER_SECOND_PER_GENERATOR));
+  }
 }

@@ -1,19 +1,12 @@
 package dev.factd.bench.run;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.net.HostAndPort;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.workload.Event;
-import dev.factd.bench.workload.Workload;
 import dev.factd.launcher.JavaProcess;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Participants implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
-  private static final int CORES_PER_PEAK_GENERATOR = 8;
 
   // Hints for every participant of a large run would saturate the coordinator's link.
   private static final int WORKERS_PER_REVISION = 8;
@@ -62,27 +53,18 @@ public final class Participants implements AutoCloseable {
   }
 
   private final Run run;
-  private final ServerSocket listener = new ServerSocket();
+  private final ControlListener listener;
   private final List<Member> members = new ArrayList<>();
   private final AtomicLong announcedRevision = new AtomicLong();
   private Message.Settings settings;
 
   Participants(Run run) throws IOException {
     this.run = run;
-    HostAndPort address = run.getOptions().listenAddress;
-    settings = new Message.Settings(false, Map.of(), address != null);
-    InetAddress host =
-        address == null
-            ? InetAddress.getLoopbackAddress()
-            : InetAddress.getByName(address.getHost());
-    checkArgument(
-        host.isLoopbackAddress() || run.getOptions().isInsecure,
-        "refusing to listen on %s without TLS and tokens; use a loopback address and a tunnel, or pass --insecure",
-        address);
-    listener.bind(new InetSocketAddress(host, address == null ? 0 : address.getPort()), 1024);
+    settings = new Message.Settings(false, Map.of(), !isLocal());
+    listener = new ControlListener(run);
     addMembers(Role.WORKER, run.getWorkload().workers().processCount());
     addMembers(Role.SUBSCRIBER, run.getWorkload().subscriberCount());
-    addMembers(Role.LOAD, chooseLoadGeneratorCount());
+    addMembers(Role.LOAD, run.getOptions().chooseLoadGeneratorCount(run.getWorkload()));
   }
 
   /** Returns whether this run starts the participants, and so can pause and kill them. */
@@ -128,7 +110,7 @@ public final class Participants implements AutoCloseable {
 
   /** Starts the local participants, or lets remote ones join. */
   void startAll() throws IOException {
-    var _ = run.startThread("bench-accept", _ -> acceptConnections());
+    listener.start(this::serveConnection);
     if (isLocal()) {
       for (Member member : members) {
         startProcess(member);
@@ -141,7 +123,7 @@ public final class Participants implements AutoCloseable {
           getCount(Role.WORKER),
           getCount(Role.SUBSCRIBER),
           getCount(Role.LOAD),
-          listener.getLocalPort());
+          listener.getAddress().getPort());
     }
   }
 
@@ -229,18 +211,6 @@ public final class Participants implements AutoCloseable {
     }
   }
 
-  private int chooseLoadGeneratorCount() {
-    if (run.getOptions().loadGeneratorCount > 0) {
-      return run.getOptions().loadGeneratorCount;
-    }
-    if (run.getOptions().isPeak) {
-      return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_PEAK_GENERATOR);
-    }
-    double rate =
-        run.getWorkload().lookups().stream().mapToDouble(Workload.Lookups::ratePerSecond).sum();
-    return Math.max(1, (int) Math.ceil(rate / LOOKUPS_PER_SECOND_PER_GENERATOR));
-  }
-
   private Stream<Member> findMembers(Role role) {
     return members.stream().filter(member -> member.role == role);
   }
@@ -291,13 +261,10 @@ public final class Participants implements AutoCloseable {
 
   private void startProcess(Member member) throws IOException {
     Path logFile = run.getDirectory().resolve(member.getName() + ".log");
-    String address =
-        HostAndPort.fromParts(listener.getInetAddress().getHostAddress(), listener.getLocalPort())
-            .toString();
     member.process =
         JavaProcess.builder(ParticipantCommand.class.getName(), logFile)
             .addJvmOptions(run.getOptions().participantJvmOptions)
-            .addArguments(member.role.toString(), "--coordinator", address)
+            .addArguments(member.role.toString(), "--coordinator", listener.getAddress().toString())
             .addArguments(run.getOptions().credentials.listArguments())
             .addArguments("--index", Integer.toString(member.index))
             .addArguments("--history-directory", run.getHistoryDirectory().toString())
@@ -316,21 +283,6 @@ public final class Participants implements AutoCloseable {
         }
       }
       Thread.sleep(POLL_INTERVAL);
-    }
-  }
-
-  private void acceptConnections() throws IOException {
-    while (true) {
-      Socket socket;
-      try {
-        socket = listener.accept();
-      } catch (IOException e) {
-        if (listener.isClosed()) {
-          return;
-        }
-        throw e;
-      }
-      var _ = run.startThread("bench-control", _ -> serveConnection(socket));
     }
   }
 
