@@ -59,6 +59,7 @@ public final class FakeCluster implements AutoCloseable {
   public final Set<Integer> partitionedIds = ConcurrentHashMap.newKeySet();
 
   public volatile int leaderId;
+  public volatile long leaderTerm;
   public volatile long revision = 100;
   public volatile boolean isAccessDenied;
   private final List<Server> servers = new CopyOnWriteArrayList<>();
@@ -141,6 +142,8 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
+      // A test sets leaderId first, so no topology pairs the new term with the old leader.
+      long term = leaderTerm;
       respond(
           responses,
           Topology.newBuilder()
@@ -151,6 +154,7 @@ public final class FakeCluster implements AutoCloseable {
               .addShards(
                   ShardInfo.newBuilder()
                       .setLeader(leaderId)
+                      .setLeaderTerm(term)
                       .addAllReplicas(nodes.stream().map(NodeInfo::getId).toList()))
               .build());
     }

@@ -63,7 +63,7 @@ final class Dispatcher {
   private final Queue<Task> computedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
   private final Map<Task.Id, Task> tasks = new HashMap<>();
-  private final Map<Integer, Long> newestTerms = new HashMap<>();
+  private final ShardLeaders leaders;
 
   /** Commits that must go to their shard's current leader. */
   private final List<Task> unroutedTasks = new ArrayList<>();
@@ -90,6 +90,7 @@ final class Dispatcher {
     this.slotCount = slotCount;
     this.queue = queue;
     this.listener = listener;
+    leaders = new ShardLeaders(cluster, this::abandonEarlierTerms);
     capacityController = new CapacityController(slotCount);
     streams = new StreamSet<>(cluster, this::openStream, this::stop);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
@@ -191,16 +192,8 @@ final class Dispatcher {
     stream.leaseCount += newTasks.size();
     capacityController.addLeases(batch.getShard(), newTasks.size(), batch.getSerializedSize());
     tickTask.start();
-    long newestTerm = newestTerms.getOrDefault(batch.getShard(), 0L);
-    if (batch.getTerm() > newestTerm) {
-      newestTerms.put(batch.getShard(), batch.getTerm());
-      abandonVoidTasks(
-          task ->
-              task.resultStream != null
-                  && task.id.shard() == batch.getShard()
-                  && task.id.term() < batch.getTerm());
-    }
-    if (batch.getTerm() < newestTerm) {
+    leaders.recordLeader(batch.getShard(), batch.getTerm(), stream.getNode());
+    if (batch.getTerm() < leaders.getTerm(batch.getShard())) {
       newTasks.forEach(this::finishWithoutOutcome);
     } else if (isDraining) {
       releaseTasks(newTasks);
@@ -212,7 +205,12 @@ final class Dispatcher {
   private boolean isVoid(Task task) {
     return isStopped
         || !task.grantingStream.isOpen()
-        || task.id.term() < newestTerms.getOrDefault(task.id.shard(), 0L);
+        || task.id.term() < leaders.getTerm(task.id.shard());
+  }
+
+  private void abandonEarlierTerms(int shard, long term) {
+    abandonVoidTasks(
+        task -> task.resultStream != null && task.id.shard() == shard && task.id.term() < term);
   }
 
   /** Drops void leases, aborts their reads, and retries results whose outcome will not arrive. */
@@ -307,10 +305,9 @@ final class Dispatcher {
   }
 
   private void routeResults(long nowNanos) {
-    cluster.refreshTopology();
     unroutedTasks.removeIf(
         task -> {
-          WorkStream stream = streams.findStream(cluster.findShardLeader(task.id.shard()));
+          WorkStream stream = streams.findStream(leaders.findLeader(task.id.shard()));
           boolean isExpired = nowNanos - task.rerouteNanos > RETRY_TIMEOUT_NANOS;
           if (isExpired) {
             finishWithoutOutcome(task);
@@ -369,7 +366,9 @@ final class Dispatcher {
     // The capacity goes first, or the server would grant the released leases here again.
     updateCapacity();
     releaseTasks(overdueTasks);
-    if (!unroutedTasks.isEmpty()) {
+    if (!unroutedTasks.isEmpty()
+        || streams.getStreams().stream().anyMatch(stream -> stream.isStalled(nowNanos))) {
+      leaders.pollTopology();
       routeResults(nowNanos);
     }
     streams.getStreams().forEach(stream -> stream.sendHeartbeatIfDue(nowNanos));

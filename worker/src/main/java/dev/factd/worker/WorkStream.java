@@ -19,6 +19,9 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   /** With the dispatcher's tick, this keeps the gap between messages under 100 ms. */
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
+  /** Half of the election timeout. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private record BatchKey(int shard, long term) {}
 
   /** Unfinished leases that this stream granted. */
@@ -29,6 +32,12 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   private final WorkRequest.Builder unsentRequest = WorkRequest.newBuilder();
   private int unsentBytes;
   private long sentNanos;
+
+  /** Results and reads that the node has not answered. */
+  private int unansweredCount;
+
+  /** The last response, or the last request that found {@code unansweredCount} at 0. */
+  private long progressNanos;
 
   WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int capacity) {
     super(node, FactdGrpc.getWorkMethod());
@@ -43,12 +52,12 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
             new BatchKey(id.shard(), id.term()),
             key -> ResultBatch.newBuilder().setShard(key.shard()).setTerm(key.term()))
         .addResults(result);
-    addUnsentBytes(result.getSerializedSize());
+    addUnsentItem(result.getSerializedSize());
   }
 
   void addRead(ReadRequest read) {
     unsentRequest.addReads(read);
-    addUnsentBytes(read.getSerializedSize());
+    addUnsentItem(read.getSerializedSize());
   }
 
   void sendCapacity(int capacity) {
@@ -62,6 +71,11 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     }
   }
 
+  /** Whether the node owes an answer and is silent, so that its shards may have new leaders. */
+  boolean isStalled(long nowNanos) {
+    return unansweredCount > 0 && nowNanos - progressNanos > STALL_NANOS;
+  }
+
   void flush() {
     if (unsentBytes > 0) {
       sendMessage();
@@ -70,6 +84,9 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
 
   @Override
   protected void onResponse(WorkResponse response) {
+    progressNanos = System.nanoTime();
+    unansweredCount -= response.getReadsCount();
+    response.getOutcomesList().forEach(batch -> unansweredCount -= batch.getCountersCount());
     dispatcher.handleResponse(this, response);
   }
 
@@ -78,7 +95,10 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     dispatcher.handleStreamEnd(this, status);
   }
 
-  private void addUnsentBytes(int byteCount) {
+  private void addUnsentItem(int byteCount) {
+    if (unansweredCount++ == 0) {
+      progressNanos = System.nanoTime();
+    }
     unsentBytes += byteCount;
     if (unsentBytes >= TARGET_MESSAGE_BYTES) {
       sendMessage();

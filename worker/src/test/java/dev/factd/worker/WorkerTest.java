@@ -47,6 +47,9 @@ class WorkerTest {
   /** Node 0's stream. */
   private FakeEndpoint.Exchange<WorkRequest, WorkResponse> stream;
 
+  /** Node 1's stream. */
+  private FakeEndpoint.Exchange<WorkRequest, WorkResponse> otherStream;
+
   @AfterEach
   void closeAll() {
     finishGate.countDown();
@@ -65,7 +68,10 @@ class WorkerTest {
             .listener(attempts::add)
             .register("function", function)
             .start();
-    stream = cluster.work.takeExchange(exchange -> exchange.nodeId() == 0);
+    var first = cluster.work.takeExchange();
+    var second = cluster.work.takeExchange(exchange -> exchange.nodeId() != first.nodeId());
+    stream = first.nodeId() == 0 ? first : second;
+    otherStream = first.nodeId() == 0 ? second : first;
   }
 
   private ByteString computeAfterGate(FactContext context) throws InterruptedException {
@@ -292,6 +298,42 @@ class WorkerTest {
                 attempt.sentNanos(),
                 attempt.outcomeNanos()))
         .isSorted();
+  }
+
+  @Test
+  void resultAtASilentLeaderIsRetriedAtItsSuccessorWhichGrantsNoLease() throws Exception {
+    finishGate.countDown();
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    takeResults();
+    cluster.leaderId = 1;
+    cluster.leaderTerm = 2;
+    var retry = takeResults();
+    assertThat(retry.nodeId()).isEqualTo(1);
+    answerResults(retry, Outcome.OUTCOME_ACCEPTED);
+    assertThat(attempts.take().isAccepted()).isTrue();
+  }
+
+  @Test
+  void resultIsRetriedAtTheGrantorOfTheNewerTermWhileTheTopologyIsOutdated() throws Exception {
+    cluster.leaderTerm = 1;
+    finishGate.countDown();
+    startWorker(1, this::computeAfterGate);
+    grantLease(1, 1);
+    takeResults();
+    otherStream.respond(
+        WorkResponse.newBuilder().addLeases(LeaseBatch.newBuilder().setTerm(2)).build());
+    assertThat(takeResults().nodeId()).isEqualTo(1);
+  }
+
+  @Test
+  void readAtASilentLeaderIsAbortedOnceItHasASuccessor() throws Exception {
+    startWorker(1, context -> context.readFact("input"));
+    grantLease(1, 1);
+    cluster.work.takeExchange(exchange -> exchange.request().getReadsCount() > 0);
+    cluster.leaderId = 1;
+    cluster.leaderTerm = 2;
+    assertThat(attempts.take().kind()).isEqualTo(Attempt.Kind.ABORTED);
   }
 
   @Test

@@ -3,18 +3,17 @@ package dev.factd.bench.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.factd.bench.report.ServiceGap.Request;
 import dev.factd.bench.run.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.checker.history.Event.AttemptOutcome;
 import dev.factd.protocol.Slots;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one entry of the report's {@code faults}. */
 final class FaultAnalysis {
-  private record ClientAndShard(int process, int shard) {}
-
   private final Recording recording;
   private final Measurements.NodeFault fault;
   private final Interval window;
@@ -32,9 +31,9 @@ final class FaultAnalysis {
     figures
         .put("at_s", Figures.divide((double) offsetNanos, 1e9))
         .put("duration_s", Figures.round(fault.interval().getSeconds()))
-        .put("lookup_gap_ms", computeLookupGapMillis())
-        .put("write_gap_ms", computeWriteGapMillis())
-        .put("commit_gap_ms", computeCommitGapMillis())
+        .put("lookup_gap_ms", computeGapMillis(this::streamLookups))
+        .put("write_gap_ms", computeGapMillis(this::streamWrites))
+        .put("commit_gap_ms", computeGapMillis(this::streamCommits))
         .put(
             "rejoin_ms",
             fault.hasRejoined()
@@ -43,50 +42,44 @@ final class FaultAnalysis {
     recording.putLookups(figures, window, _ -> true);
   }
 
-  private @Nullable Double computeLookupGapMillis() {
-    Map<ClientAndShard, ServiceGap> gaps = new ConcurrentHashMap<>();
-    recording.lookups.stream()
-        .filter(
-            each -> !each.isWaiting() && window.overlaps(each.scheduledNanos(), each.endNanos()))
-        .forEach(
+  private Stream<Request> streamLookups() {
+    return recording.lookups.stream()
+        .filter(lookup -> !lookup.isWaiting())
+        .map(
             lookup ->
-                findGap(gaps, lookup.process(), lookup.fact())
-                    .addRequest(lookup.scheduledNanos(), lookup.endNanos(), lookup.isValid()));
-    return computeMaxMillis(gaps);
+                new Request(
+                    () -> computeGroupKey(lookup.process(), lookup.fact()),
+                    lookup.scheduledNanos(),
+                    lookup.endNanos(),
+                    lookup.isValid()));
   }
 
-  private @Nullable Double computeWriteGapMillis() {
-    ServiceGap gap = new ServiceGap();
-    recording.run.getMeasurements().writes.stream()
-        .filter(write -> window.overlaps(write.scheduledNanos(), write.endNanos()))
-        .forEach(each -> gap.addRequest(each.scheduledNanos(), each.endNanos(), each.isApplied()));
-    return Figures.toMillis((double) gap.computeLongestNanos());
+  private Stream<Request> streamWrites() {
+    return recording.run.getMeasurements().writes.stream()
+        .map(
+            write ->
+                new Request(() -> 0, write.scheduledNanos(), write.endNanos(), write.isApplied()));
   }
 
-  private @Nullable Double computeCommitGapMillis() {
-    Map<ClientAndShard, ServiceGap> gaps = new ConcurrentHashMap<>();
-    recording.attempts.stream()
-        .filter(attempt -> window.overlaps(attempt.returnNanos(), attempt.endNanos()))
+  private Stream<Request> streamCommits() {
+    return recording.attempts.stream()
         .filter(each -> each.outcome() != AttemptOutcome.ABANDONED && !recording.wasPaused(each))
-        .forEach(
+        .map(
             attempt ->
-                findGap(gaps, attempt.process(), attempt.fact())
-                    .addRequest(attempt.returnNanos(), attempt.endNanos(), attempt.isAccepted()));
-    return computeMaxMillis(gaps);
+                new Request(
+                    () -> computeGroupKey(attempt.process(), attempt.fact()),
+                    attempt.returnNanos(),
+                    attempt.endNanos(),
+                    attempt.isAccepted()));
   }
 
-  private ServiceGap findGap(Map<ClientAndShard, ServiceGap> gaps, int process, int fact) {
+  private long computeGroupKey(int process, int fact) {
     byte[] key = recording.run.getGraph().getFactKey(fact).getBytes(UTF_8);
-    int shard = Slots.getShard(key, recording.run.getTopology().getShardsCount());
-    return gaps.computeIfAbsent(new ClientAndShard(process, shard), _ -> new ServiceGap());
+    int shardCount = recording.run.getTopology().getShardsCount();
+    return (long) process * shardCount + Slots.getShard(key, shardCount);
   }
 
-  private static @Nullable Double computeMaxMillis(Map<ClientAndShard, ServiceGap> gaps) {
-    return Figures.toMillis(
-        (double)
-            gaps.values().parallelStream()
-                .mapToLong(ServiceGap::computeLongestNanos)
-                .max()
-                .orElse(0));
+  private @Nullable Double computeGapMillis(Supplier<Stream<Request>> requests) {
+    return Figures.toMillis((double) ServiceGap.findLongestNanos(requests, window));
   }
 }

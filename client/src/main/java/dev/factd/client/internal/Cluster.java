@@ -207,12 +207,6 @@ public final class Cluster {
     return nodesById.get(nodeId);
   }
 
-  public @Nullable NodeConnection findShardLeader(int shard) {
-    return shard < topology.getShardsCount() && topology.getShards(shard).hasLeader()
-        ? findNode(topology.getShards(shard).getLeader())
-        : null;
-  }
-
   /**
    * Returns the best connected node, or null if there is none. Health counts most, then differing
    * from {@code failedNode}, then being among {@code preferredIds}.

@@ -11,6 +11,7 @@ import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -306,23 +307,23 @@ public final class Node implements NodeApi {
             .addAllLeavingNodes(layout.getLeavingNodesList())
             .setIsRebalancing(member.controller.isRebalancing(layout))
             .setRevision(member.getEvidence().getRevision());
-    findLeader(LeaderDirectory.ROOT_GROUP, topology::setRootLeader);
+    int rootLeaderId = member.directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
+    if (rootLeaderId != LeaderDirectory.NO_LEADER) {
+      topology.setRootLeader(rootLeaderId);
+    }
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardInfo.Builder info =
           topology
               .addShardsBuilder()
               .addAllReplicas(layout.getShards(shard).getReplicasList())
               .addAllTargetReplicas(layout.getShards(shard).getTargetList());
-      findLeader(LeaderDirectory.getGroupId(shard), info::setLeader);
+      int groupId = LeaderDirectory.getGroupId(shard);
+      Leadership leadership = member.directory.getLeadership(groupId);
+      if (leadership != null) {
+        info.setLeader(member.directory.getLeaderId(groupId)).setLeaderTerm(leadership.getTerm());
+      }
     }
     return topology.build();
-  }
-
-  private void findLeader(int groupId, Consumer<Integer> consumer) {
-    int leaderId = member.directory.getLeaderId(groupId);
-    if (leaderId != LeaderDirectory.NO_LEADER) {
-      consumer.accept(leaderId);
-    }
   }
 
   @Override

@@ -175,7 +175,9 @@ public final class Barrier {
     Sync.Builder localRequest = requests.remove(nodeId);
     requests.forEach(host::sendSync);
     if (localRequest != null) {
-      recordReply(nodeId, host.answerLocalRequest(localRequest.build()));
+      Sync localReply = host.answerLocalRequest(localRequest.build());
+      recordReply(nodeId, localReply);
+      leadershipChecks.refuseEndedClaims(localReply);
     }
     completeWaiters();
   }

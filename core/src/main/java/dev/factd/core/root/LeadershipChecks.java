@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.root.Barrier.LeaderClaim;
 import dev.factd.core.wire.Sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -60,6 +61,22 @@ final class LeadershipChecks {
       Group group = groups.get(reply.getGroupIds(index));
       if (group != null && reply.getTerms(index) <= group.claim.term()) {
         group.confirmedRounds.recordValue(senderId, reply.getRound());
+      }
+    }
+  }
+
+  /**
+   * Takes this node's own reply. If its replica has left the claimed term, no majority will confirm
+   * the claim, and the senders of the requests must find the new leader without a timeout.
+   */
+  void refuseEndedClaims(Sync localReply) {
+    for (int index = 0; index < localReply.getGroupIdsCount(); index++) {
+      Group group = groups.get(localReply.getGroupIds(index));
+      long term = localReply.getTerms(index);
+      if (group != null && term > group.claim.term() && term != ConsensusGroup.RECOVERING) {
+        group.waiters.refuseWaiters(
+            localReply.getRound(),
+            "term %d of group %d has ended".formatted(group.claim.term(), group.claim.groupId()));
       }
     }
   }

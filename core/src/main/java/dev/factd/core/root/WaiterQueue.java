@@ -35,10 +35,21 @@ final class WaiterQueue {
   /** Refuses the waiters that arrived before {@code cutoffNanos}. */
   void expireWaiters(long cutoffNanos) {
     while (!waiters.isEmpty() && cutoffNanos - waiters.getFirst().arrivalNanos() > 0) {
-      waiters
-          .remove()
-          .onFailure()
-          .accept(new RequestException(ErrorCode.ERROR_CODE_UNAVAILABLE, timeoutMessage));
+      refuseFirstWaiter(timeoutMessage);
     }
+  }
+
+  /** Refuses the waiters that {@code round} could have served. */
+  void refuseWaiters(long round, String message) {
+    while (!waiters.isEmpty() && waiters.getFirst().round() <= round) {
+      refuseFirstWaiter(message);
+    }
+  }
+
+  private void refuseFirstWaiter(String message) {
+    waiters
+        .remove()
+        .onFailure()
+        .accept(new RequestException(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
   }
 }
