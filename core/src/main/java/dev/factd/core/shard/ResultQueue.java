@@ -1,9 +1,7 @@
 package dev.factd.core.shard;
 
-import com.google.common.collect.Iterables;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -16,8 +14,7 @@ final class ResultQueue {
   private record Entry(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {}
 
   private final ShardLeader leader;
-  private final ArrayDeque<Entry> awaited = new ArrayDeque<>();
-  private final ArrayDeque<Entry> others = new ArrayDeque<>();
+  private final StreamPriorityQueue<Entry> entries = new StreamPriorityQueue<>(Entry::session);
 
   ResultQueue(ShardLeader leader) {
     this.leader = leader;
@@ -25,19 +22,11 @@ final class ResultQueue {
 
   /** See {@link ShardLeader#receiveResults}. */
   void addBatch(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {
-    boolean isIdle = isEmpty();
+    boolean isIdle = entries.isEmpty();
     if (isIdle) {
       leader.execute(this::runStep);
     }
-    others.add(new Entry(session, batch, onDone));
-    if (!isIdle && isAwaited(batch)) {
-      // The batches of one stream keep their order.
-      others.removeIf(entry -> entry.session() == session && awaited.add(entry));
-    }
-  }
-
-  private boolean isEmpty() {
-    return awaited.isEmpty() && others.isEmpty();
+    entries.add(new Entry(session, batch, onDone), !isIdle && isAwaited(batch));
   }
 
   private boolean isAwaited(ResultBatch batch) {
@@ -50,19 +39,21 @@ final class ResultQueue {
   }
 
   private void runStep() {
-    for (int count = 0; count < STEP_SIZE && !isEmpty(); ) {
-      Entry entry = (awaited.isEmpty() ? others : awaited).remove();
+    for (int count = 0; count < STEP_SIZE && !entries.isEmpty(); ) {
+      Entry entry = entries.remove();
       leader.commits.receiveResults(entry.session(), entry.batch());
       entry.onDone().accept(true);
       count += entry.batch().getResultsCount() + 1;
     }
-    if (!isEmpty()) {
+    if (!entries.isEmpty()) {
       leader.execute(this::runStep);
     }
     leader.scheduler.grantLeases();
   }
 
   void stop() {
-    Iterables.concat(awaited, others).forEach(entry -> entry.onDone().accept(false));
+    while (!entries.isEmpty()) {
+      entries.remove().onDone().accept(false);
+    }
   }
 }
