@@ -173,7 +173,7 @@ public final class SegmentStore {
     return isComplete;
   }
 
-  private static void pushSegments(Closure closure, LongArrayList stack) {
+  static void pushSegments(Closure closure, LongArrayList stack) {
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       stack.push(closure.getSegmentId(index));
     }

@@ -10,6 +10,7 @@ import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.SegmentCursor;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
@@ -131,11 +132,12 @@ final class InputResolver {
 
   private void sendWatch(Watch watch) {
     watch.sentNanos = leader.getTickNanos();
-    leader
-        .mail
-        .openDraft(watch.shard, watch.input.getKey().length)
-        .addWatches(
-            WatchRequest.newBuilder().setKey(watch.input.copyKey()).setPriority(watch.priority));
+    WatchRequest.Builder request =
+        WatchRequest.newBuilder().setKey(watch.input.copyKey()).setPriority(watch.priority);
+    if (watch.nextPart != null) {
+      request.setPart(watch.nextPart);
+    }
+    leader.mail.openDraft(watch.shard, watch.input.getKey().length).addWatches(request);
   }
 
   void receiveUpdates(ShardMessage message) {
@@ -164,9 +166,28 @@ final class InputResolver {
         watch.checkedRevision = message.getRevision();
         // A missing segment makes the record not current, so its tasks watch again.
         importSegments(watch.record, segmentId -> findSegment(message, segmentId));
+      } else if (update.hasNextPart()) {
+        importPart(watch, update, message);
       }
       notifyTasks(watch, isChanged && (wasStuck || watch.isStuck()));
     }
+  }
+
+  /** Logs a part of an input's segments, and requests the next one when they have applied. */
+  private void importPart(Watch watch, WatchUpdate update, ShardMessage message) {
+    SegmentCursor next = update.getNextPart();
+    if (watch.nextPart != null
+        && next.getFactVersion() == watch.nextPart.getFactVersion()
+        && next.getIndex() <= watch.nextPart.getIndex()) {
+      return; // The answer to a repeated request.
+    }
+    watch.nextPart = next;
+    for (long segmentId : update.getSegmentIdsList()) {
+      if (!leader.store.getSegments().contains(segmentId)) {
+        leader.commits.addSegment(segmentId, message.getSegmentsOrThrow(segmentId).toByteArray());
+      }
+    }
+    leader.log.afterApplied(() -> sendWatch(watch), () -> {});
   }
 
   private static byte @Nullable [] findSegment(ShardMessage message, long segmentId) {

@@ -3,6 +3,7 @@ package dev.factd.core.shard;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.SegmentCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class Watch {
 
   /** The revision at which the input's leader found {@code record} current. */
   long checkedRevision;
+
+  /** The first of the input's closure segments that has not arrived, after a part of them has. */
+  @Nullable SegmentCursor nextPart;
 
   String failure = "";
   int priority;

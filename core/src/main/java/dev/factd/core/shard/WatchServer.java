@@ -4,8 +4,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.SegmentTransfer;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.SegmentCursor;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
@@ -13,6 +15,9 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells other shard leaders when facts of this shard become VALID, or fail. It needs no barrier:
@@ -27,6 +32,7 @@ final class WatchServer {
     final IntArraySet shards = new IntArraySet(2);
     int priority;
     long refreshedNanos;
+    @Nullable SegmentTransfer transfer;
 
     Registration(byte[] key) {
       this.key = key;
@@ -67,7 +73,7 @@ final class WatchServer {
       registration.shards.add(message.getSourceShard());
       registration.priority = Math.max(registration.priority, request.getPriority());
       registration.refreshedNanos = leader.getTickNanos();
-      sendStatus(hash, registration, new int[] {message.getSourceShard()});
+      sendStatus(hash, registration, new int[] {message.getSourceShard()}, request.getPart());
     }
   }
 
@@ -96,12 +102,16 @@ final class WatchServer {
     for (long hash : hashes) {
       Registration registration = registrations.get(hash);
       if (registration != null) {
-        sendStatus(hash, registration, registration.shards.toIntArray());
+        sendStatus(
+            hash,
+            registration,
+            registration.shards.toIntArray(),
+            SegmentCursor.getDefaultInstance());
       }
     }
   }
 
-  private void sendStatus(long hash, Registration registration, int[] shards) {
+  private void sendStatus(long hash, Registration registration, int[] shards, SegmentCursor part) {
     FactRecord record = leader.store.find(hash, registration.key);
     for (int shard : shards) {
       ShardMessage.Builder draft =
@@ -116,8 +126,12 @@ final class WatchServer {
         update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
       } else if (leader.store.findCurrent(hash, registration.key) != null) {
         // Not isCurrent: this leader may be deposed, and lack a sweep whose tombstones are dropped.
-        attachRecord(record, update, draft);
-        registration.shards.remove(shard);
+        if (attachSegments(record, registration, part, update, draft)) {
+          update
+              .setStatus(InputStatus.INPUT_STATUS_VALID)
+              .setRecord(UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes()));
+          registration.shards.remove(shard);
+        }
       } else {
         describeRepair(record, registration.priority, update);
       }
@@ -128,22 +142,66 @@ final class WatchServer {
     }
   }
 
-  private void attachRecord(
-      FactRecord record, WatchUpdate.Builder update, ShardMessage.Builder draft) {
-    update
-        .setStatus(InputStatus.INPUT_STATUS_VALID)
-        .setRecord(UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes()));
-    if (record.getListedClosure().getSegmentCount() > 0) {
-      leader
-          .store
-          .getSegments()
-          .visitSegments(
-              record.getListedClosure(),
-              segmentId -> !draft.containsSegments(segmentId),
-              (segmentId, encoding) -> {
-                leader.mail.addDraftBytes(encoding.length);
-                draft.putSegments(segmentId, UnsafeByteOperations.unsafeWrap(encoding));
-              });
+  /** Attaches one part of the record's segments, and returns whether it is the last. */
+  private boolean attachSegments(
+      FactRecord record,
+      Registration registration,
+      SegmentCursor part,
+      WatchUpdate.Builder update,
+      ShardMessage.Builder draft) {
+    if (record.getListedClosure().getSegmentCount() == 0 || attachAllSegments(record, draft)) {
+      return true;
+    }
+    long version = record.getVersion();
+    if (registration.transfer == null || registration.transfer.getFactVersion() != version) {
+      registration.transfer = new SegmentTransfer(leader.store.getSegments(), record);
+    }
+    int nextIndex =
+        registration.transfer.visitPart(
+            part.getFactVersion() == version ? part.getIndex() : 0,
+            (segmentId, encoding) -> {
+              update.addSegmentIds(segmentId);
+              attachSegment(segmentId, encoding, draft);
+            });
+    if (nextIndex == SegmentTransfer.END) {
+      update.clearSegmentIds();
+      return true;
+    }
+    update.setNextPart(SegmentCursor.newBuilder().setFactVersion(version).setIndex(nextIndex));
+    return false;
+  }
+
+  /**
+   * Attaches the segments that the draft lacks, unless they exceed one part. Records that share a
+   * wide closure thus read it once for each message.
+   */
+  private boolean attachAllSegments(FactRecord record, ShardMessage.Builder draft) {
+    Map<Long, byte[]> missing = new LinkedHashMap<>();
+    long[] byteCount = {0};
+    leader
+        .store
+        .getSegments()
+        .visitSegments(
+            record.getListedClosure(),
+            segmentId ->
+                byteCount[0] <= SegmentTransfer.PART_BYTES
+                    && !draft.containsSegments(segmentId)
+                    && !missing.containsKey(segmentId),
+            (segmentId, encoding) -> {
+              missing.put(segmentId, encoding);
+              byteCount[0] += encoding.length;
+            });
+    if (byteCount[0] > SegmentTransfer.PART_BYTES) {
+      return false;
+    }
+    missing.forEach((segmentId, encoding) -> attachSegment(segmentId, encoding, draft));
+    return true;
+  }
+
+  private void attachSegment(long segmentId, byte[] encoding, ShardMessage.Builder draft) {
+    if (!draft.containsSegments(segmentId)) {
+      leader.mail.addDraftBytes(encoding.length);
+      draft.putSegments(segmentId, UnsafeByteOperations.unsafeWrap(encoding));
     }
   }
 

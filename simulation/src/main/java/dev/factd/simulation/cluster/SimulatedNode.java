@@ -11,6 +11,7 @@ import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.ReadLeaseGrants;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.Limits;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.NodeProbe;
@@ -97,6 +98,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public void sendMessage(int receiverId, PeerMessage message) {
     cluster.getScheduler().tracePeerMessage(() -> nodeId + " -> " + receiverId + " " + message);
+    if (message.getSerializedSize() > Limits.MAX_MESSAGE_BYTES) {
+      throw new IllegalStateException(
+          "the transport would drop a %s message of %d bytes"
+              .formatted(message.getMessageCase(), message.getSerializedSize()));
+    }
     // The transport also reaches a node that has connected to this one.
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {
       return;
