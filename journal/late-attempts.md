@@ -22,7 +22,21 @@ needs one that differs from the version, and a wait for a notice needs one that 
 look current, and a later revision may never get a notice. So the response has both `revision` and `version`. The version of an
 overwritten write is 1, because 0 would match after a delete.
 
-The simulation's oracle now uses that: a put that owns its version is the only candidate value. Before, it could not recompute 0.6 to
+That left the fault in place for a caller who passes `revision`, which is the version of every write that is not overwritten. The
+wrong guess was that no number serves both uses. One does, if it is never a revision.
+
+| Option | Verdict |
+| --- | --- |
+| The winner in a second entry | The second entry may be lost with the leader, and the first publishes a value that starts repairs. |
+| Refuse a condition on a shared version, or raise the version when one arrives | It also fails callers who read the record. It changes how entries apply, so nodes would diverge in a rolling upgrade. |
+| Remember which client was overwritten | HTTP and CLI callers have no identity, and that client may have read the record since. |
+| Reserve the log index before the entry | Chosen. The leader appends a marker, which the feed skips like a Raft configuration entry. |
+
+No read or notice has the reserved index, so "at least that index" means "at least the entry's revision". Only responses change, and no
+evidence row. A node of 0.1.0 treats the marker as an empty revision, so the fix holds once every node is upgraded. The cost is one
+log record of 2 bytes for each entry that writes a key twice; it was not timed.
+
+The simulation's oracle uses `version`: a put that owns its version is the only candidate value. Before, it could not recompute 0.6 to
 0.8% of the commits of 900 seeds.
 
 ## Definitions

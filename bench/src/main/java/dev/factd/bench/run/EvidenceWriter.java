@@ -12,6 +12,7 @@ import dev.factd.client.PermanentException;
 import dev.factd.client.RetryableException;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.List;
@@ -136,7 +137,8 @@ public final class EvidenceWriter implements AutoCloseable {
         (response, failure) -> {
           long endNanos = System.nanoTime();
           WriteOutcome outcome = classifyOutcome(response, failure);
-          long revision = outcome == WriteOutcome.APPLIED ? response.getRevision() : 0;
+          long revision =
+              outcome == WriteOutcome.APPLIED ? Revisions.getEntryRevision(response) : 0;
           if (generation == LOAD_GENERATION && outcome == WriteOutcome.APPLIED) {
             run.getHistory()
                 .append(

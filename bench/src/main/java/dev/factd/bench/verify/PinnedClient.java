@@ -12,6 +12,7 @@ import dev.factd.client.RetryableException;
 import dev.factd.client.UnknownOutcomeException;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +99,7 @@ final class PinnedClient implements AutoCloseable {
       WriteResponse response = client.put(family.getKey(evidence), family.encodeValue(digest));
       if (response.getOutcome() == dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED) {
         outcome = WriteOutcome.APPLIED;
-        revision = response.getRevision();
+        revision = Revisions.getEntryRevision(response);
       }
     } catch (RetryableException _) {
       outcome = WriteOutcome.REFUSED;

@@ -4,15 +4,20 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 
 /** Batches writes into root entries. Lives for one term, on the node loop. */
 final class RootLeader {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  private static final RootEntry RESERVATION =
+      RootEntry.newBuilder().setIsReservedIndex(true).build();
+  private static final byte[] RESERVATION_PAYLOAD = RESERVATION.toByteArray();
 
   final long term;
   final WriteCoalescer coalescer;
@@ -39,6 +44,11 @@ final class RootLeader {
     this.group = group;
     this.loop = loop;
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
+  }
+
+  /** Whether a log entry only reserves its index, and so is no revision. */
+  static boolean isReservedIndex(byte[] payload) {
+    return Arrays.equals(payload, RESERVATION_PAYLOAD);
   }
 
   /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
@@ -123,7 +133,29 @@ final class RootLeader {
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
+    if (hasRepeatedEvidenceKey(entry.getWritesList())) {
+      // The entry's revision becomes the version of the last write's value. An overwritten write
+      // that reported it could replace that value unread, by compare-and-set.
+      appendEntry(RESERVATION);
+      entry.setFollowsReservedIndex(true);
+    }
     appendEntry(entry.build());
     queueFlush();
+  }
+
+  private static boolean hasRepeatedEvidenceKey(List<LoggedWrite> writes) {
+    if (writes.size() == 1) {
+      return false;
+    }
+    LongOpenHashSet hashes = new LongOpenHashSet();
+    for (LoggedWrite write : writes) {
+      for (Change change : write.getRequest().getChangesList()) {
+        if ((change.hasPut() || change.hasDeleteEvidence())
+            && !hashes.add(Changes.getHash(change))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

@@ -293,11 +293,13 @@ public final class RootReplica implements StateMachine {
   @Override
   public void applyEntry(long logIndex, long term, byte[] payload) {
     appliedIndex = logIndex;
-    feed.receiveEntry(
-        FeedEntry.newBuilder()
-            .setRevision(logIndex)
-            .setPayload(UnsafeByteOperations.unsafeWrap(payload))
-            .build());
+    if (!RootLeader.isReservedIndex(payload)) {
+      feed.receiveEntry(
+          FeedEntry.newBuilder()
+              .setRevision(logIndex)
+              .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+              .build());
+    }
     if (leader != null && leader.term == term) {
       leader.onEntryCommitted(payload.length);
     }

@@ -59,10 +59,12 @@ final class RootState {
       responses.add(response != null ? response : applyWrite(revision, write, responses.size()));
     }
     for (int index : overwrittenIndexes.stream().toArray()) {
-      history.markOverwritten(entry.getWrites(index).getRequest().getId());
       responses.set(
           index,
-          WriteHistory.buildResponse(responses.get(index).toBuilder().setIsOverwritten(true)));
+          history.markOverwritten(
+              entry.getWrites(index).getRequest().getId(),
+              responses.get(index),
+              entry.getFollowsReservedIndex()));
     }
     overwrittenIndexes.clear();
     LongArrayList changedHashes = new LongArrayList(stagedRows.keySet());

@@ -19,9 +19,10 @@ final class WriteHistory {
   // The root log's first entry is never a write, so no record has this version.
   private static final long UNMATCHABLE_VERSION = 1;
   private static final int CAPACITY = 1 << 20;
-  // A result holds the outcome, then this flag, then the failed index.
+  // A result holds the outcome, this flag, 32 bits of the failed index, and the reserved flag.
   private static final int OVERWRITTEN_FLAG = 1 << 7;
   private static final int FAILED_INDEX_SHIFT = 8;
+  private static final long RESERVED_FLAG = 1L << 40;
 
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
 
@@ -56,11 +57,18 @@ final class WriteHistory {
             .setRevision(ring[offset + 1])
             .setOutcomeValue((int) ring[offset + 2] & (OVERWRITTEN_FLAG - 1))
             .setIsOverwritten((ring[offset + 2] & OVERWRITTEN_FLAG) != 0)
+            .setIsRevisionReserved((ring[offset + 2] & RESERVED_FLAG) != 0)
             .setFailedIndex((int) (ring[offset + 2] >>> FAILED_INDEX_SHIFT)));
   }
 
-  /** Sets {@code version}, so that only the writer of the stored value can replace it unread. */
+  /**
+   * Derives {@code version} and {@code revision} from the entry's revision in {@code response}, so
+   * that only the writer of the stored value can replace it unread.
+   */
   static WriteResponse buildResponse(WriteResponse.Builder response) {
+    if (response.getIsRevisionReserved()) {
+      response.setRevision(response.getRevision() - 1);
+    }
     boolean isStored =
         response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED && !response.getIsOverwritten();
     return response.setVersion(isStored ? response.getRevision() : UNMATCHABLE_VERSION).build();
@@ -75,12 +83,14 @@ final class WriteHistory {
     add(identify(id), revision, (long) failedIndex << FAILED_INDEX_SHIFT | outcome.getNumber());
   }
 
-  /** Sets {@code is_overwritten} in the result of {@code id}, unless that has been evicted. */
-  void markOverwritten(WriteId id) {
+  /** Marks the result of {@code id}, unless it has been evicted, and returns the new response. */
+  WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
     int offset = offsets.get(identify(id));
     if (offset >= 0) {
-      ring[offset + 2] |= OVERWRITTEN_FLAG;
+      ring[offset + 2] |= OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0);
     }
+    return buildResponse(
+        response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));
   }
 
   /** Returns false if a later write of the same client has changed the key. */

@@ -12,6 +12,7 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -80,6 +81,19 @@ class RootStateTest {
         .containsExactly(
             WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED, WriteOutcome.WRITE_OUTCOME_APPLIED);
     assertThat(applied.responses().getFirst().getVersion()).isNotIn(0L, 9L);
+  }
+
+  @Test
+  void overwrittenWriteAndItsRetryReportTheReservedIndex() {
+    RootState state = new RootState(new EvidenceTable());
+    RootEntry entry = createEntry(createPut(1, 1, "rate"), createPut(2, 1, "rate"));
+
+    List<WriteResponse> responses =
+        state.applyEntry(7, entry.toBuilder().setFollowsReservedIndex(true).build()).responses();
+
+    assertThat(responses).extracting(WriteResponse::getRevision).containsExactly(6L, 7L);
+    assertThat(responses).extracting(Revisions::getEntryRevision).containsOnly(7L);
+    assertThat(state.applyEntry(8, entry).responses()).isEqualTo(responses);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.model.Key;
@@ -16,6 +17,7 @@ import dev.factd.simulation.oracle.History.Write;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class EvidenceLog {
 
   private final History history;
   private final Map<Key, NavigableMap<Long, Entry>> entries = new HashMap<>();
+  private final Set<Long> reservedRevisions = new HashSet<>();
 
   /** Builds the log, and checks all evidence reads and conditions against it. */
   EvidenceLog(History history) {
@@ -56,6 +59,7 @@ final class EvidenceLog {
     newestFirst.forEach(this::addWrite);
     history.evidenceReads.forEach(this::checkRead);
     newestFirst.forEach(this::checkConditions);
+    newestFirst.forEach(this::checkReportedRevision);
   }
 
   private void addWrite(Write write) {
@@ -63,15 +67,19 @@ final class EvidenceLog {
     if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
       return;
     }
+    long revision = Revisions.getEntryRevision(response);
+    if (response.getIsRevisionReserved()) {
+      reservedRevisions.add(response.getRevision());
+    }
     for (Change change : write.request.getChangesList()) {
       Key key = getChangedKey(change);
-      if (key == null || isOvertaken(write, key, response.getRevision())) {
+      if (key == null || isOvertaken(write, key, revision)) {
         continue;
       }
       P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
           response.getRevision() > write.start.knownRevision(),
           () -> "write " + write.request + " began at " + write.start + " but got " + response);
-      Entry entry = getEntries(key).computeIfAbsent(response.getRevision(), _ -> new Entry());
+      Entry entry = getEntries(key).computeIfAbsent(revision, _ -> new Entry());
       entry.writes.add(write);
       entry.change = change;
       long value = change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT;
@@ -108,7 +116,23 @@ final class EvidenceLog {
     };
   }
 
+  /** A condition on the revision of an overwritten write must not match another write's value. */
+  private void checkReportedRevision(Write write) {
+    WriteResponse response = Objects.requireNonNull(write.response);
+    for (Change change : write.request.getChangesList()) {
+      Entry entry =
+          change.hasPut() && response.getIsOverwritten()
+              ? getEntries(Key.ofEvidence(change.getPut().getKey())).get(response.getRevision())
+              : null;
+      CONDITION_IS_EVALUATED.check(
+          entry == null || !entry.isDecided,
+          () -> write.request + " got another write's version as its revision: " + response);
+    }
+  }
+
   private void checkRead(History.EvidenceRead read) {
+    CONDITION_IS_EVALUATED.check(
+        !reservedRevisions.contains(read.revision()), () -> read + " has a reserved revision");
     NavigableMap<Long, Entry> keyEntries = getEntries(Key.ofEvidence(read.key()));
     RULE_10_RETRY_APPLIES_ONCE.check(
         read.version() == 0 || keyEntries.containsKey(read.version()),
@@ -126,7 +150,7 @@ final class EvidenceLog {
 
   private void checkConditions(Write write) {
     WriteResponse response = Objects.requireNonNull(write.response);
-    long revision = response.getRevision();
+    long revision = Revisions.getEntryRevision(response);
     boolean isApplied = response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED;
     for (int index = 0; index < write.request.getConditionsCount(); index++) {
       Condition condition = write.request.getConditions(index);

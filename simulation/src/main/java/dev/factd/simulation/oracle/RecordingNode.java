@@ -30,6 +30,7 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -98,7 +99,7 @@ public final class RecordingNode implements NodeApi {
               && first.getIsOverwritten() == response.getIsOverwritten(),
           () -> "write " + write.request + " got " + first + " and then " + response);
     }
-    history.recordRevision(response.getRevision());
+    history.recordRevision(Revisions.getEntryRevision(response));
     // A node that only receives can rightly report a write that a retry sent through another node.
     history.checkInvariant(
         P5_MINORITY_REFUSES,

@@ -4,6 +4,8 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.protocol.RepairState.REPAIR_STATE_INPUT_UNDEFINED;
 import static dev.factd.protocol.RepairState.REPAIR_STATE_NO_WORKER;
+import static dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED;
+import static dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
@@ -29,16 +31,49 @@ import dev.factd.protocol.RepairState;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.VersionedKey;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The life cycle of facts and subscriptions, through the SDKs. */
 class FeaturesTest extends SharedClusterTestBase {
+  @ConcurrentTest
+  void revisionOfAnOverwrittenWriteSatisfiesNoCondition() {
+    // Concurrent writes to one key soon share a log entry.
+    List<WriteResponse> responses =
+        waitForResult(
+            () -> putConcurrently("shared/rate", 100),
+            result -> result.get(result.size() - 2).getIsOverwritten());
+    WriteResponse overwritten = responses.get(responses.size() - 2);
+    WriteResponse stored = responses.getLast();
+
+    assertThat(
+            client
+                .compareAndSet("shared/rate", overwritten.getRevision(), encodeNumber(-1))
+                .getOutcome())
+        .isEqualTo(WRITE_OUTCOME_CONDITION_FAILED);
+    assertThat(
+            client
+                .compareAndSet("shared/rate", stored.getRevision(), encodeNumber(-2))
+                .getOutcome())
+        .isEqualTo(WRITE_OUTCOME_APPLIED);
+  }
+
+  private List<WriteResponse> putConcurrently(String key, int writeCount) {
+    List<CompletableFuture<WriteResponse>> writes =
+        IntStream.range(0, writeCount)
+            .mapToObj(value -> client.async().put(key, encodeNumber(value)))
+            .toList();
+    return writes.stream().map(CompletableFuture::join).toList();
+  }
+
   @ConcurrentTest
   void unchangedInputRecommitsWithoutWorker() {
     client.put("cutoff/rate", encodeNumber(11));
