@@ -87,7 +87,7 @@ Each column has different machines, so the slower plain storms of the last one m
 - **The slowest node.** Definitions are acknowledged without waiting for repairs, so stale facts collect on the node that repairs most
   slowly. At `33ddf6d` the backlog reached 950,000. That node's memory grew by 4.5 GB, garbage collection took a quarter of its CPU time,
   and `LeaseTable.tick`, which copied every lease, 21 to 29% of its shard threads. Both made it slower still. The tick now checks only
-  old leases, and the benchmark pauses at 40,000 stale facts a shard. The server itself still has no backpressure on definitions.
+  old leases, and the benchmark pauses at 40,000 stale facts a shard. [limits.md](limits.md) has the server's backpressure.
 - **Memory misses its target because of the heap.** Without its 3 GiB, a replica takes about 275 bytes. A soft limit of 1 GiB gave 348 bytes and a
   load of 253 s, on other machines and with fewer worker machines. The default stays.
 - **A rebuild raises the lookup p99** from 20 ms to 30-185 ms. Snapshots fill the tunnel: a UDP echo to the rebuilding node had a p99 of

@@ -33,6 +33,9 @@ final class UnaryCalls implements Cluster.Listener {
   /** Longer, because a bulk definition stalls a node briefly and is expensive to repeat. */
   private static final long CHANGE_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A node learns the backlogs of the others at this interval, and a request may be large. */
+  private static final long OVERLOAD_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Cluster cluster;
   private final int maxPendingCount;
   private final AtomicInteger pendingCount = new AtomicInteger();
@@ -204,7 +207,11 @@ final class UnaryCalls implements Cluster.Listener {
       if (nowNanos - deadlineNanos >= 0 || cluster.findRejection() != null) {
         failCall(cluster.createTimeout(lastError));
       } else if (node == null) {
-        sendAttempt();
+        boolean isOverloaded =
+            lastError != null && lastError.getCode() == ErrorCode.ERROR_CODE_OVERLOADED;
+        if (!isChange || !isOverloaded || nowNanos - sentNanos >= OVERLOAD_RETRY_NANOS) {
+          sendAttempt();
+        }
       } else {
         node.getHealth().checkProgress(nowNanos, sentNanos);
         if (node.getHealth()

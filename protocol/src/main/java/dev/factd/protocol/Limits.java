@@ -20,6 +20,9 @@ public final class Limits {
   public static final int MAX_SUBSCRIPTION_COUNT = 1024;
   public static final int MAX_HOLD_POLICY_COUNT = 1024;
 
+  /** The functions of one shard that have a stale fact or a worker. */
+  public static final int MAX_FUNCTION_COUNT = 16_384;
+
   /**
    * A subscription whose name starts with this is deleted if it is abandoned or fills the outbox.
    */

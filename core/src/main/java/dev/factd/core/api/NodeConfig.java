@@ -12,6 +12,8 @@ import java.util.Set;
  * @param shardCount used only when the cluster is founded
  * @param replicaCount replicas of each shard and root voters; used only when the cluster is founded
  * @param outboxQuotaBytes repairs of a shard stop while its unacknowledged notices exceed this
+ * @param maxStaleFactCount the stale facts of this node's leaders at which their shards get no
+ *     defines
  * @param sweepIntervalMillis how often tombstones are dropped
  * @param deadNodeTimeoutMillis the silence after which a node's replicas are rebuilt elsewhere
  * @param survivorIds if not empty, the operator's list of the only nodes that still exist
@@ -22,6 +24,7 @@ public record NodeConfig(
     int shardCount,
     int replicaCount,
     long outboxQuotaBytes,
+    long maxStaleFactCount,
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
     Set<Integer> survivorIds,

@@ -6,6 +6,7 @@ import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
@@ -19,13 +20,16 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ClientWrites {
   private final Member member;
   private final ClusterCalls calls;
+  private final DefinitionLimits definitionLimits;
   // Identify the writes that come without an id, which this node may have to send again.
   private final long clientId;
   private final AtomicLong lastSequence = new AtomicLong();
 
-  ClientWrites(Member member, ClusterCalls calls, long clientId) {
+  ClientWrites(
+      Member member, ClusterCalls calls, DefinitionLimits definitionLimits, long clientId) {
     this.member = member;
     this.calls = calls;
+    this.definitionLimits = definitionLimits;
     this.clientId = clientId;
   }
 
@@ -34,15 +38,18 @@ final class ClientWrites {
    * keys: before the write, to refuse it, and after it, to detect a concurrent define.
    */
   CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
-    List<String> redefinedKeys =
+    List<Definition> definitions =
         request.getChangesList().stream()
             .filter(Change::hasRedefineFact)
-            .map(ChangeKeys::getKey)
+            .map(Change::getRedefineFact)
             .toList();
-    if (redefinedKeys.isEmpty()) {
+    if (definitions.isEmpty()) {
       return appendWrite(request);
     }
-    return findCollisions(redefinedKeys)
+    List<String> redefinedKeys = definitions.stream().map(Definition::getKey).toList();
+    return definitionLimits
+        .checkFunctions(definitions)
+        .thenCompose(_ -> findCollisions(redefinedKeys))
         .thenCompose(
             collisions ->
                 collisions.isEmpty()

@@ -206,17 +206,23 @@ final class Member implements ShardHost, RootListener {
             .setIsReady(isReady())
             .setStableRevision(getEvidence().getRevision())
             .setLayoutGeneration(layout.getGeneration());
-    addLeadership(heartbeat, root.getLeadership());
-    shards.getReplicas().forEach(replica -> addLeadership(heartbeat, replica.getLeadership()));
+    addLeadership(heartbeat, root.getLeadership(), false);
+    boolean isBacklogFull =
+        shards.getReplicas().stream().mapToLong(ShardReplica::getStaleCount).sum()
+            >= config.maxStaleFactCount();
+    for (ShardReplica replica : shards.getReplicas()) {
+      addLeadership(heartbeat, replica.getLeadership(), isBacklogFull);
+    }
     PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
     for (NodeInfo node : layout.getNodesList()) {
       sendMessage(node.getId(), message);
     }
   }
 
-  private static void addLeadership(Heartbeat.Builder heartbeat, @Nullable Leadership leadership) {
+  private static void addLeadership(
+      Heartbeat.Builder heartbeat, @Nullable Leadership leadership, boolean isBacklogFull) {
     if (leadership != null) {
-      heartbeat.addLeaderships(leadership);
+      heartbeat.addLeaderships(leadership.toBuilder().setIsBacklogFull(isBacklogFull));
     }
   }
 

@@ -62,6 +62,7 @@ public final class Node implements NodeApi {
   private final Member member;
   private final LookupHandler lookups;
   private final ClusterCalls calls;
+  private final DefinitionLimits definitionLimits;
   private final ClientWrites writes;
   private final Admission admission = new Admission("request bytes", 256 << 20);
 
@@ -70,7 +71,8 @@ public final class Node implements NodeApi {
     long clientId = random.nextLong() | 1;
     this.member = new Member(config, environment, random);
     this.calls = new ClusterCalls(member);
-    this.writes = new ClientWrites(member, calls, clientId);
+    this.definitionLimits = new DefinitionLimits(member, calls);
+    this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
     this.lookups = new LookupHandler(member, member.loop, member.calls);
   }
 
@@ -168,13 +170,20 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkBatch("definitions", request.getDefinitionsCount(), request);
           request.getDefinitionsList().forEach(Requests::checkDefinition);
-          return calls.callOwners(
-              request.getDefinitionsList(),
-              Definition::getKey,
-              part ->
-                  ShardRequest.newBuilder()
-                      .setDefine(request.toBuilder().clearDefinitions().addAllDefinitions(part)));
+          definitionLimits.checkBacklog(request.getDefinitionsList());
+          return definitionLimits
+              .checkFunctions(request.getDefinitionsList())
+              .thenCompose(_ -> defineInShards(request));
         });
+  }
+
+  private CompletableFuture<DefineResponse> defineInShards(DefineRequest request) {
+    return calls.callOwners(
+        request.getDefinitionsList(),
+        Definition::getKey,
+        part ->
+            ShardRequest.newBuilder()
+                .setDefine(request.toBuilder().clearDefinitions().addAllDefinitions(part)));
   }
 
   @Override

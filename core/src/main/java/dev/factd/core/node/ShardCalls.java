@@ -101,7 +101,11 @@ final class ShardCalls {
   /** Starts a call that has one reply. */
   CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
     CompletableFuture<ShardReply> future = new CompletableFuture<>();
-    boolean isRead = request.hasExplain() || request.hasScan() || request.hasCollisionQuery();
+    boolean isRead =
+        request.hasExplain()
+            || request.hasScan()
+            || request.hasCollisionQuery()
+            || request.hasFunctionQuery();
     startCall(
         shard,
         isRead ? TIMEOUT_NANOS : 3 * TIMEOUT_NANOS,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader of each group and the health of each node, from heartbeats. It only guides routing.
- * Runs on the node loop; any thread may call {@link #getLeaderId}.
+ * Runs on the node loop; any thread may call {@link #getLeaderId} and {@link #getLeadership}.
  */
 public final class LeaderDirectory {
   public static final int ROOT_GROUP = 0;

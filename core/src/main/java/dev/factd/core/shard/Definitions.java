@@ -6,10 +6,13 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.CollisionQuery;
+import dev.factd.core.wire.FunctionQuery;
+import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -93,6 +96,15 @@ final class Definitions {
       }
     }
     return response.build();
+  }
+
+  ShardReply.Builder checkFunctions(FunctionQuery query) {
+    return leader.workers.hasRoomForFunctions(query.getFunctionsList())
+        ? ShardReply.newBuilder()
+        : ShardLeader.createErrorReply(
+            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+            "shard %d would have more than %d functions with a stale fact or a worker; put what varies between facts in their parameters"
+                .formatted(leader.shard, Limits.MAX_FUNCTION_COUNT));
   }
 
   private static Definition withoutHints(Definition definition) {

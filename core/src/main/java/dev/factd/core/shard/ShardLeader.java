@@ -174,6 +174,7 @@ public final class ShardLeader {
     tickNanos = now;
     finder.tick();
     tasks.tick(now);
+    workers.removeUnusedFunctions();
     leases.tick(now);
     inputs.tick(now);
     watchers.tick(now);
@@ -306,6 +307,7 @@ public final class ShardLeader {
       case DEFINE -> serveDefine(request.getDefine(), replier);
       case COLLISION_QUERY ->
           replier.accept(reply.setDefine(definitions.findCollisions(request.getCollisionQuery())));
+      case FUNCTION_QUERY -> replier.accept(definitions.checkFunctions(request.getFunctionQuery()));
       case EXPLAIN ->
           inspector.explain(
               request.getExplain().getKey(),

@@ -121,7 +121,14 @@ public final class ShardReplica implements StateMachine {
             .addAllVoters(members.voters())
             .setSweptRevision(store.getSweptRevision())
             .setReachedGeneration(reachedGeneration)
+            .setFunctionCount(current.workers.getFunctionCount())
             .build();
+  }
+
+  /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */
+  public int getStaleCount() {
+    ShardLeader current = leader;
+    return current == null ? 0 : current.tasks.getCount();
   }
 
   /** Runs {@code action} on the shard loop if this replica leads. */

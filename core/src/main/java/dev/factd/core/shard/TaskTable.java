@@ -24,6 +24,7 @@ final class TaskTable {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
   private int hintWaitCount;
+  private volatile int tickTaskCount;
 
   TaskTable(ShardLeader leader) {
     this.leader = leader;
@@ -31,6 +32,11 @@ final class TaskTable {
 
   @Nullable Task get(long hash) {
     return tasks.get(hash);
+  }
+
+  /** Returns the number of tasks at the last tick. Any thread may call it. */
+  int getCount() {
+    return tickTaskCount;
   }
 
   Collection<Task> getAll() {
@@ -183,6 +189,7 @@ final class TaskTable {
   }
 
   void tick(long now) {
+    tickTaskCount = tasks.size();
     while (!timers.isEmpty() && now - timers.element().dueNanos() >= 0) {
       Timer timer = timers.remove();
       if (timer.generation() == timer.task().timerGeneration) {

@@ -5,6 +5,7 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.FunctionOffer;
+import dev.factd.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -23,6 +24,9 @@ final class WorkerPool {
 
   // The function for which canStartAny was last true.
   private @Nullable FunctionState startable;
+
+  private int nextFunctionId;
+  private volatile int tickFunctionCount;
 
   WorkerPool(ShardLeader leader) {
     this.leader = leader;
@@ -45,11 +49,35 @@ final class WorkerPool {
     long hash = KeyHash.of(KeyHash.FUNCTION, name);
     FunctionState function = functions.get(hash);
     if (function == null) {
-      function = new FunctionState(functions.size(), name, hash);
+      function = new FunctionState(nextFunctionId++, name, hash);
       functions.put(hash, function);
       refreshFunction(function);
     }
     return function;
+  }
+
+  /** Returns the number of known functions at the last tick. Any thread may call it. */
+  int getFunctionCount() {
+    return tickFunctionCount;
+  }
+
+  /** Near the limit, forgets the functions that have neither a stale fact nor a worker. */
+  void removeUnusedFunctions() {
+    if (functions.size() > Limits.MAX_FUNCTION_COUNT / 2) {
+      functions
+          .values()
+          .removeIf(function -> function.staleCount == 0 && function.offers.isEmpty());
+    }
+    tickFunctionCount = functions.size();
+  }
+
+  /** Whether the limit leaves room for those of {@code names} that are new. */
+  boolean hasRoomForFunctions(List<String> names) {
+    long newCount =
+        names.stream()
+            .filter(name -> !functions.containsKey(KeyHash.of(KeyHash.FUNCTION, name)))
+            .count();
+    return newCount == 0 || functions.size() + newCount <= Limits.MAX_FUNCTION_COUNT;
   }
 
   void onFunctionChange(long hash) {

@@ -93,6 +93,13 @@ public final class ServerOptions {
   long outboxQuotaBytes;
 
   @Option(
+      names = "--max-stale-facts",
+      paramLabel = "N",
+      description =
+          "Defines are refused while this node's leaders have this many stale facts. Default: 1 for each 512 bytes of the maximum heap.")
+  long maxStaleFactCount = Runtime.getRuntime().maxMemory() / 512;
+
+  @Option(
       names = "--sweep-interval-ms",
       paramLabel = "N",
       defaultValue = "" + NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
@@ -253,6 +260,8 @@ public final class ServerOptions {
     checkArgument(
         outboxQuotaBytes > 0, "--outbox-quota-bytes must be positive, but is %s", outboxQuotaBytes);
     checkArgument(
+        maxStaleFactCount > 0, "--max-stale-facts must be positive, but is %s", maxStaleFactCount);
+    checkArgument(
         sweepIntervalMillis > 0,
         "--sweep-interval-ms must be positive, but is %s",
         sweepIntervalMillis);
@@ -267,6 +276,7 @@ public final class ServerOptions {
         shards,
         replicas,
         outboxQuotaBytes,
+        maxStaleFactCount,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         survivorIds,

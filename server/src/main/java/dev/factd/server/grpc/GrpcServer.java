@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcServer implements Closeable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
+  /** For each connection. A client queues further calls. */
+  private static final int MAX_CALL_COUNT = 65_536;
+
   /** Together, these end the streams of a dead client after 45 s, and outlast a long pause. */
   private static final int KEEPALIVE_INTERVAL_SECONDS = 15;
 
@@ -54,6 +57,7 @@ public final class GrpcServer implements Closeable {
       @Nullable SslContext sslContext,
       BindableService... otherServices) {
     this.address = address;
+    StreamLimiter streamLimiter = new StreamLimiter();
     server =
         NettyServerBuilder.forAddress(address)
             .channelType(NioServerSocketChannel.class)
@@ -61,6 +65,8 @@ public final class GrpcServer implements Closeable {
             .workerEventLoopGroup(ioLoops)
             .directExecutor()
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALL_COUNT)
+            .addTransportFilter(streamLimiter)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -73,6 +79,7 @@ public final class GrpcServer implements Closeable {
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
+            .intercept(streamLimiter)
             .intercept(new ClusterUidInterceptor(clusterUid))
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();

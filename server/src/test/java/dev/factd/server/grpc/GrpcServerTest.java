@@ -49,6 +49,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,28 @@ final class GrpcServerTest {
     assertThat(call.read().getResponsesList())
         .containsExactly(WriteResponse.newBuilder().setRevision(9).setSequence(1).build());
     assertThat(call.read()).isNull();
+  }
+
+  @Test
+  void refusesAStreamPastTheLimitOfItsConnectionUntilAnotherEnds() throws Exception {
+    // Calls start in order only on an established connection.
+    stub.lookup(createLookup(0, 1));
+    var calls = Stream.generate(stub::streamLookups).limit(StreamLimiter.MAX_STREAM_COUNT).toList();
+
+    assertThatThrownBy(stub.streamLookups()::read)
+        .hasMessageStartingWith("RESOURCE_EXHAUSTED")
+        .hasMessageContaining("4096 open streams");
+    assertThat(stub.lookup(createLookup(0, 1)).getResultsList()).hasSize(1);
+
+    calls.getFirst().cancel("unused", null);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .until(
+            () -> {
+              var further = stub.streamLookups();
+              return further.write(createLookup(0, 1)) && further.read().getResultsCount() == 1;
+            });
   }
 
   @Test

@@ -70,6 +70,7 @@ public record ClusterSettings(
         shardCount,
         replicaCount,
         outboxQuotaBytes,
+        Long.MAX_VALUE,
         sweepIntervalMillis,
         spareNodeCount > 0 ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
         Set.of(),

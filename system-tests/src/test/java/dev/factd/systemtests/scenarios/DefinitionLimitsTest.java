@@ -1,0 +1,93 @@
+package dev.factd.systemtests.scenarios;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
+import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
+import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
+import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
+import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.factd.client.FactdClient;
+import dev.factd.client.PermanentException;
+import dev.factd.client.RetryableException;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.Limits;
+import dev.factd.worker.Worker;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Definitions past a limit are refused, and accepted again when there is room. A node learns of a
+ * limit from a heartbeat, so each test defines new keys until one is refused.
+ */
+class DefinitionLimitsTest {
+  private final AtomicInteger attemptCount = new AtomicInteger();
+
+  @ConcurrentTest
+  void bulkDefineWaitsWhileTheBacklogIsFull(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--max-stale-facts=1000")) {
+      FactdClient client = cluster.getClient();
+      client.defineAll(createDefinitions(createKeys("first/", 1000), "one"));
+
+      FactdClient shortTimeoutClient = client.withTimeout(Duration.ofMillis(500));
+      waitUntilAsserted(
+          () ->
+              assertThatThrownBy(
+                      () -> shortTimeoutClient.define(createDefinition(createKey(), "one")))
+                  .isInstanceOf(RetryableException.class)
+                  .hasMessageContaining("max-stale-facts"));
+      assertLastKeyIsUndefined(client);
+
+      List<String> keys = createKeys("second/", 10_000);
+      CompletableFuture<DefineResponse> load =
+          client.async().defineAll(createDefinitions(keys, "one"));
+      try (Worker _ = cluster.buildWorker().register("one", _ -> encodeNumber(1)).start()) {
+        assertThat(load.join().getConflictingKeysList()).isEmpty();
+        cluster.waitForValues(keys, 1);
+      }
+    }
+  }
+
+  @ConcurrentTest
+  void furtherFunctionIsRefusedUntilAnotherIsUnused(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      List<String> names = createKeys("name/", Limits.MAX_FUNCTION_COUNT);
+      client.defineAll(names.stream().map(name -> createDefinition(name, name)).toList());
+
+      waitUntilAsserted(
+          () -> {
+            String key = createKey();
+            assertThatThrownBy(() -> client.define(createDefinition(key, key)))
+                .isInstanceOf(PermanentException.class)
+                .hasMessageContaining("more than 16384 functions");
+          });
+      assertLastKeyIsUndefined(client);
+      Definition further = createDefinition("further", "further");
+      assertThatThrownBy(() -> client.redefine(further)).hasMessageContaining("16384 functions");
+      assertThat(client.define(createDefinition("known", names.getLast())).getCreatedCount())
+          .isOne();
+
+      names.subList(0, attemptCount.get()).forEach(client::deleteFact);
+      waitUntilAsserted(
+          () -> assertThatCode(() -> client.define(further)).doesNotThrowAnyException());
+    }
+  }
+
+  private String createKey() {
+    return "attempt/" + attemptCount.incrementAndGet();
+  }
+
+  private void assertLastKeyIsUndefined(FactdClient client) {
+    assertThat(client.lookup("attempt/" + attemptCount).getStatus())
+        .isEqualTo(FACT_STATUS_NOT_FOUND);
+  }
+}
