@@ -32,3 +32,23 @@ a gap of 4,409 ms, while their shards had committed for the same worker since 11
   leadership transfer.
 - **The report computes gaps from all requests**, and takes the whole length of each gap that overlaps the window. Clipping gaps to the window
   would be less strict.
+
+## Lookups at a restarted node
+
+One run had a gap of 218 ms in VALID lookups while a node rejoined. It is reproducible: `node-faults.json` for 30 s with 5 writes/s, a storm
+every 3 s, and each node killed in turn for 0.3 s. The one load generator prefers one node, so one kill of each run hits it. The lookup samples
+put the gap about 2 s after that kill, when the new process starts to serve, and at no other node's restart. The client moved all 60,000 lookups/s
+at once to a JVM that had compiled nothing. Hedging did not help, because any answer counts as progress.
+
+A reconnected node now counts as unhealthy until it has answered a probe. Its share of the batches then grows linearly for 5 s, and the
+others go where they went during the outage. The probe starts that ramp, so the two were not timed separately.
+
+Three alternating runs each, on 32 vCPUs that ran nothing else. The figures are of the kill with the worst p99, from 0.8 to 8.8 s after it:
+
+| Client | The fault's gap, ms | p99, ms | VALID lookups over 20 ms |
+| --- | --- | --- | --- |
+| Returns at once | 90 / 101 / 69 | 160 / 130 / 191 | 16,497 / 15,071 / 19,199 |
+| Probe and slow start | 24 / 26 / 34 | 8.3 / 7.7 / 10.1 | 179 / 79 / 502 |
+
+The remaining gaps are those of the kill itself. Not built: staying with the other node for good would leave the restarted one idle, and a
+fixed delay would only postpone the burst, because the lookup path is compiled by lookups alone.

@@ -126,5 +126,5 @@ The report's gap used to end with any answer, and now ends only with a VALID one
 | Paused for 2 s | 29, 30, 16 |
 | Killed, and restarted after 1 s | 218, 38, 32 |
 
-The 218 ms came 4 s after the kill, while the restarted node was rejoining. The cause is not known. One candidate is that the SDK
-counts a reconnected node as healthy before it has answered a probe.
+The 218 ms came 4 s after the kill, while the restarted node was rejoining. [failover.md](failover.md#lookups-at-a-restarted-node) has
+the cause and the fix.

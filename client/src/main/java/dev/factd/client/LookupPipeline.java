@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -44,6 +46,11 @@ final class LookupPipeline implements Cluster.Listener {
 
   /** By shard; one element if every shard has the same node; empty if no node is available. */
   private NodeConnection[] routes = {};
+
+  /** The node in its slow start that has the smallest share, and the routes that avoid it. */
+  private @Nullable NodeConnection startingNode;
+
+  private NodeConnection[] fallbackRoutes = {};
 
   private int pendingCount;
   private volatile int publishedPendingCount;
@@ -114,21 +121,23 @@ final class LookupPipeline implements Cluster.Listener {
   public void onChange() {
     if (cluster.chooseNode(List.of(), null) == null || !cluster.hasTopology()) {
       routes = new NodeConnection[0];
+      startingNode = null;
       return;
     }
-    routes =
-        cluster.getTopology().getShardsList().stream()
-            .map(shard -> cluster.chooseNode(shard.getReplicasList(), null))
-            .toArray(NodeConnection[]::new);
-    if (Arrays.stream(routes).allMatch(routes[0]::equals)) {
-      routes = new NodeConnection[] {routes[0]};
-    }
+    long nowNanos = System.nanoTime();
+    routes = computeRoutes(null);
+    startingNode =
+        Arrays.stream(routes)
+            .filter(node -> node.getHealth().getLookupShare(nowNanos) < 1)
+            .min(Comparator.comparingDouble(node -> node.getHealth().getLookupShare(nowNanos)))
+            .orElse(null);
+    fallbackRoutes = startingNode == null ? routes : computeRoutes(startingNode);
     if (routes[0].isHealthy()) {
       streams.values().stream()
           .filter(stream -> !stream.getNode().isHealthy())
           .forEach(this::hedgeLookups);
     }
-    sendRetries(System.nanoTime(), PROMPT_ATTEMPT_COUNT);
+    sendRetries(nowNanos, PROMPT_ATTEMPT_COUNT);
   }
 
   @Override
@@ -137,6 +146,25 @@ final class LookupPipeline implements Cluster.Listener {
     failSubmissions();
     forEachUnfinished(lookup -> failLookup(lookup, error));
     publishPendingCount();
+  }
+
+  private NodeConnection[] computeRoutes(@Nullable NodeConnection avoidedNode) {
+    NodeConnection[] nodes =
+        cluster.getTopology().getShardsList().stream()
+            .map(shard -> cluster.chooseNode(shard.getReplicasList(), avoidedNode))
+            .toArray(NodeConnection[]::new);
+    return Arrays.stream(nodes).allMatch(nodes[0]::equals)
+        ? new NodeConnection[] {nodes[0]}
+        : nodes;
+  }
+
+  /** Chooses for a whole batch, so that a slow start does not split batches. */
+  private NodeConnection[] chooseRoutes(long nowNanos) {
+    return startingNode == null
+            || ThreadLocalRandom.current().nextDouble()
+                < startingNode.getHealth().getLookupShare(nowNanos)
+        ? routes
+        : fallbackRoutes;
   }
 
   /** The first attempts stay outstanding, and the first answer wins. */
@@ -186,13 +214,14 @@ final class LookupPipeline implements Cluster.Listener {
     }
     long nowNanos = System.nanoTime();
     pacing.recordSend(nowNanos);
+    NodeConnection[] batchRoutes = chooseRoutes(nowNanos);
     PendingLookup lookup = takeSubmissions();
     while (lookup != null) {
       PendingLookup next = lookup.next;
       lookup.next = null;
       lookup.startNanos = nowNanos;
       pendingCount++;
-      sendLookup(lookup, chooseNode(lookup), nowNanos);
+      sendLookup(lookup, chooseNode(lookup, batchRoutes), nowNanos);
       lookup = next;
     }
     flushStreams(nowNanos);
@@ -219,7 +248,7 @@ final class LookupPipeline implements Cluster.Listener {
     }
   }
 
-  private @Nullable NodeConnection chooseNode(PendingLookup lookup) {
+  private @Nullable NodeConnection chooseNode(PendingLookup lookup, NodeConnection[] routes) {
     if (routes.length == 0) {
       return null;
     }
@@ -267,7 +296,9 @@ final class LookupPipeline implements Cluster.Listener {
     for (PendingLookup lookup : lookups) {
       if (!lookup.isFinished) {
         sendLookup(
-            lookup, lookup.attemptCount < maxAttemptCount ? chooseNode(lookup) : null, nowNanos);
+            lookup,
+            lookup.attemptCount < maxAttemptCount ? chooseNode(lookup, routes) : null,
+            nowNanos);
       }
     }
     flushStreams(nowNanos);

@@ -137,6 +137,35 @@ class LookupTest extends ClientTestBase {
   }
 
   @Test
+  void restartedNodeGetsNoLookupUntilItHasCompletedABarrier() throws Exception {
+    Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
+    cluster.lookups.setHandler(
+        exchange -> {
+          if (exchange.request().getKeys(0).equals("early")) {
+            nodeIds.add(exchange.nodeId());
+          }
+          answerLookups(exchange);
+        });
+    FactdClient client = connectClient();
+    waitUntilAllNodesAnswer(client);
+    int nodeId = (int) client.lookup("key").getVersion();
+
+    cluster.killNode(nodeId);
+    cluster.partitionedIds.add(nodeId);
+    cluster.restartNode(nodeId);
+    waitUntilAllNodesAnswer(client);
+    IntStream.range(0, 100).forEach(index -> client.lookup("early"));
+
+    assertThat(nodeIds).doesNotContain(nodeId);
+  }
+
+  private static void waitUntilAllNodesAnswer(FactdClient client) throws InterruptedException {
+    while (client.getNodeStatuses().stream().anyMatch(report -> report.status() == null)) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
   void pinnedClientTimesOutOnItsNodeAndNamesTheRefusal() {
     Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
     cluster.lookups.setHandler(

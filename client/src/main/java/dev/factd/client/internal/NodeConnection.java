@@ -31,6 +31,7 @@ public final class NodeConnection {
   private boolean isClosed;
   private boolean isPolling;
   private int pollTimeoutCount;
+  private long connectionCount;
 
   NodeConnection(Cluster cluster, ChannelFactory channelFactory, String address) {
     this.cluster = cluster;
@@ -141,6 +142,9 @@ public final class NodeConnection {
       cluster.schedule(this::replaceChannel, RECONNECT_DELAY_NANOS);
     } else {
       watchedChannel.notifyWhenStateChanged(state, () -> watchState(watchedChannel));
+    }
+    if (isConnected && !wasConnected && connectionCount++ > 0) {
+      health.recordReconnection();
     }
     if (isConnected != wasConnected) {
       cluster.notifyChange();

@@ -16,10 +16,18 @@ public final class NodeHealth {
   private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A restarted node interprets its code at first. See journal/failover.md. */
+  private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Cluster cluster;
   private final NodeConnection node;
   private boolean isResponsive = true;
   private long changeNanos;
+
+  /** The node has completed no barrier for this client since it was reconnected. */
+  private boolean mayBeStarting;
+
+  private long slowStartEndNanos = System.nanoTime();
   private boolean isProbing;
   private long probeNanos = System.nanoTime() - SILENCE_NANOS;
   private long responseNanos = probeNanos;
@@ -37,6 +45,20 @@ public final class NodeHealth {
   /** Returns whether the node has been unresponsive for longer than a brief stall explains. */
   public boolean isUnresponsiveFor(long durationNanos, long nowNanos) {
     return !isResponsive && nowNanos - changeNanos >= durationNanos;
+  }
+
+  /** Returns the share of its usual lookups that the node should get, from 0 to 1. */
+  public double getLookupShare(long nowNanos) {
+    return mayBeStarting
+        ? 0
+        : Math.min(1, 1 - (double) (slowStartEndNanos - nowNanos) / SLOW_START_NANOS);
+  }
+
+  /** A restarted node accepts connections before it can answer. */
+  void recordReconnection() {
+    mayBeStarting = true;
+    setResponsive(false);
+    sendProbe();
   }
 
   /** Records a response that needed a barrier. {@code latencyNanos} bounds the round trip. */
@@ -90,6 +112,10 @@ public final class NodeHealth {
     if (this.isResponsive != isResponsive) {
       this.isResponsive = isResponsive;
       changeNanos = System.nanoTime();
+      if (isResponsive && mayBeStarting) {
+        mayBeStarting = false;
+        slowStartEndNanos = changeNanos + SLOW_START_NANOS;
+      }
       cluster.notifyChange();
     }
   }
