@@ -192,6 +192,7 @@ final class HttpApiTest {
     "403, example.com:80",
     "403, localhost.example.com",
     "200, LOCALHOST:1",
+    "200, allowed.test:1",
     "200, [::1]:1"
   })
   void checksTheHostHeader(int statusCode, String host) throws IOException {

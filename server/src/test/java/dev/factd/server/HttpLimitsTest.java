@@ -1,15 +1,20 @@
 package dev.factd.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,10 +23,24 @@ import org.junit.jupiter.api.io.TempDir;
 final class HttpLimitsTest {
   private static TestCluster cluster;
 
+  private final List<Socket> sockets = new ArrayList<>();
+
   @BeforeAll
   static void startNode(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 1);
     cluster.startAllNodes();
+  }
+
+  /** The node accepts requests again once the connections have ended. */
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    // A request of the largest size finds room only after the node has noticed one of the ends.
+    HttpRequest.Builder request =
+        cluster.createRequest(0, "POST", "/v1/get", "{}" + " ".repeat((16 << 20) - 2));
+    TestCluster.createWait().until(() -> cluster.sendRequest(request).statusCode() == 200);
   }
 
   @AfterAll
@@ -43,6 +62,44 @@ final class HttpLimitsTest {
     String body = "{\"keys\":[\"a\"]}" + " ".repeat(16 << 20);
     assertThat(cluster.sendRequest(cluster.createRequest(0, "POST", "/v1/get", body)).statusCode())
         .isEqualTo(413);
+  }
+
+  @Test
+  void refusesABodyWhileOthersFillTheBuffers() throws Exception {
+    HttpRequest.Builder request = cluster.createRequest(0, "POST", "/v1/get", "{}");
+    String header =
+        "POST /v1/get HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+            .formatted(16 << 20);
+    // Eight uploads fill the buffers. One that overlaps a probe is refused, so each probe adds one.
+    TestCluster.createWait()
+        .until(
+            () -> {
+              openSocket().getOutputStream().write(header.getBytes(UTF_8));
+              HttpResponse<String> response = cluster.sendRequest(request);
+              return response.statusCode() == 429 && response.body().contains("too many large");
+            });
+    assertThat(sockets).hasSizeGreaterThanOrEqualTo(8);
+  }
+
+  @Test
+  void closesAConnectionAboveTheLimit() throws Exception {
+    for (int count = 0; count < 2048; count++) {
+      openSocket();
+    }
+
+    // The node closes an idle connection too, but only after 30 s.
+    TestCluster.createWait()
+        .until(
+            () -> {
+              Socket socket = openSocket();
+              socket.setSoTimeout(1_000);
+              return socket.getInputStream().read() == -1;
+            });
+  }
+
+  private Socket openSocket() throws IOException {
+    sockets.add(new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0)));
+    return sockets.getLast();
   }
 
   @Test

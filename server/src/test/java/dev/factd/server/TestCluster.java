@@ -105,7 +105,8 @@ public final class TestCluster implements AutoCloseable {
                 directory.resolve("process-" + processes.size() + ".log"))
             .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes(), "--shards", "3")
             .addArguments("--data-directory", directory.resolve(dataDirectoryName).toString())
-            .addArguments("--http-port", "" + getHttpPort(nodeId));
+            .addArguments("--http-port", "" + getHttpPort(nodeId))
+            .addArguments("--http-allowed-hosts", "allowed.test");
     if (sslContext != null) {
       builder.addArguments("--security-directory", getCredential("node-" + nodeId).toString());
     }

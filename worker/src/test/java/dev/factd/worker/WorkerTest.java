@@ -23,6 +23,7 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -62,12 +63,12 @@ class WorkerTest {
   }
 
   private void startWorker(int slotCount, FactFunction function) throws InterruptedException {
-    worker =
-        Worker.builder(cluster.getOptions(0))
-            .slots(slotCount)
-            .listener(attempts::add)
-            .register("function", function)
-            .start();
+    startWorker(Worker.builder(cluster.getOptions(0)).slots(slotCount), function);
+  }
+
+  private void startWorker(Worker.Builder builder, FactFunction function)
+      throws InterruptedException {
+    worker = builder.listener(attempts::add).register("function", function).start();
     var first = cluster.work.takeExchange();
     var second = cluster.work.takeExchange(exchange -> exchange.nodeId() != first.nodeId());
     stream = first.nodeId() == 0 ? first : second;
@@ -348,6 +349,29 @@ class WorkerTest {
     stream =
         cluster.work.takeExchange(
             exchange -> exchange.nodeId() == 0 && exchange.request().hasHello());
+  }
+
+  @Test
+  void closeInterruptsAFunctionThatOutlastsTheShutdownTimeout() throws Exception {
+    CountDownLatch interruption = new CountDownLatch(1);
+    startWorker(
+        Worker.builder(cluster.getOptions(0)).shutdownTimeout(Duration.ofMillis(100)),
+        context -> {
+          try {
+            return computeAfterGate(context);
+          } finally {
+            interruption.countDown();
+          }
+        });
+    grantLease(1, 1);
+    starts.acquire();
+    stream = null;
+
+    worker.close();
+
+    // The gate is still closed, so only an interrupt ends the function.
+    interruption.await();
+    assertThat(attempts.take().kind()).isEqualTo(Attempt.Kind.ABORTED);
   }
 
   @Test

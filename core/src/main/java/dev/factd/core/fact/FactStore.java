@@ -84,8 +84,7 @@ public final class FactStore {
 
   /** {@code swept} is the swept revision from before {@code record} was read. */
   boolean isCurrentCopy(FactRecord record, long swept) {
-    // A replica that lacks a sweep cannot tell which facts the dropped tombstones made stale.
-    return isCurrent(record) && swept >= evidence.getDroppedThrough();
+    return isCurrent(record) && !evidence.hasDroppedTombstonesAfter(swept);
   }
 
   /**
@@ -93,7 +92,7 @@ public final class FactStore {
    * {@link #isCurrent}. A leader lacks a sweep only if it is deposed. Runs on the shard loop.
    */
   public boolean lacksSweep() {
-    return sweptRevision < evidence.getDroppedThrough();
+    return evidence.hasDroppedTombstonesAfter(sweptRevision);
   }
 
   /** Starts to load what {@link #isCurrent} reads for these records into the cache. */

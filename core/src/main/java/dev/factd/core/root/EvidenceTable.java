@@ -35,6 +35,11 @@ public final class EvidenceTable {
     return droppedThrough;
   }
 
+  /** If so, the table no longer shows every delete that followed {@code revision}. */
+  public boolean hasDroppedTombstonesAfter(long revision) {
+    return revision < getDroppedThrough();
+  }
+
   /**
    * Returns the version to record for a key that has no row; call it before reading the key. It is
    * not 0, because a node that lags may still have a dropped row, and would find the reader stale.

@@ -76,7 +76,7 @@ final class Definitions {
     if (row != null && row.isDeleted()) {
       return row.valueVersion() > baseRevision;
     }
-    if (baseRevision < leader.evidence.getDroppedThrough()) {
+    if (leader.evidence.hasDroppedTombstonesAfter(baseRevision)) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
           "base_revision " + baseRevision + " is older than the last sweep of tombstones");

@@ -68,7 +68,7 @@ final class InputResolver {
     if (watch != null
         && watch.record != null
         && leader.store.isCurrent(watch.record)
-        && watch.checkedRevision >= leader.evidence.getDroppedThrough()) {
+        && !leader.evidence.hasDroppedTombstonesAfter(watch.checkedRevision)) {
       return ResolvedInput.of(input, watch.record);
     }
     FactStore source = leader.replica.host.getLocalStore(getShard(input));

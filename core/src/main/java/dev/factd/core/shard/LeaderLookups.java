@@ -130,10 +130,6 @@ final class LeaderLookups {
     Call call = waiter.call;
     FactRecord record = leader.store.find(waiter.hash, waiter.key);
     LookupResult.Builder result = describeFact(record).setId(waiter.id);
-    if (leader.store.lacksSweep()) {
-      // The origin repeats the call at the next leader.
-      return false;
-    }
     Task task = leader.tasks.get(waiter.hash);
     if (record != null && task != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
       leader.tasks.promote(task, call.mayWait ? Task.AWAITED : Task.RECENTLY_READ);
@@ -157,9 +153,8 @@ final class LeaderLookups {
   }
 
   /**
-   * Describes an applied record that is not pending, and gives it a task if it is stale. Discard
-   * the result if the store {@linkplain dev.factd.core.fact.FactStore#lacksSweep lacks a sweep}
-   * afterwards.
+   * Describes an applied record that is not pending, and gives it a task if it is stale. Send the
+   * result in the same task, through a replier of {@link ShardLeader#receiveRequest}.
    */
   LookupResult.Builder describeFact(@Nullable FactRecord record) {
     LookupResult.Builder result = LookupResult.newBuilder();

@@ -290,7 +290,16 @@ public final class ShardLeader {
   }
 
   /** Call through {@link ShardReplica#receiveRequest}. */
-  void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+  void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> sender) {
+    // Without a sweep, a deposed leader may have described a stale fact as VALID.
+    Consumer<ShardReply.Builder> replier =
+        reply -> {
+          if (store.lacksSweep()) {
+            refuseRequest(sender);
+          } else {
+            sender.accept(reply);
+          }
+        };
     definitions.onBarrier();
     if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
@@ -311,27 +320,14 @@ public final class ShardLeader {
       case EXPLAIN ->
           inspector.explain(
               request.getExplain().getKey(),
-              response -> replyUnlessSweepIsMissing(createExplainReply(response), replier),
+              response -> replier.accept(createExplainReply(response)),
               refuse);
       case SCAN ->
           log.afterApplied(
-              () ->
-                  replyUnlessSweepIsMissing(
-                      reply.setScan(inspector.scanFacts(request.getScan())), replier),
-              refuse);
+              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
       case REQUEST_NOT_SET -> refuse.run();
-    }
-  }
-
-  /** Without a sweep, a deposed leader may have described a stale fact as VALID. */
-  private void replyUnlessSweepIsMissing(
-      ShardReply.Builder reply, Consumer<ShardReply.Builder> replier) {
-    if (store.lacksSweep()) {
-      refuseRequest(replier);
-    } else {
-      replier.accept(reply);
     }
   }
 

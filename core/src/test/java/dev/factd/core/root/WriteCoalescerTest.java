@@ -3,7 +3,6 @@ package dev.factd.core.root;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.factd.core.api.EventLoop;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.CauseProgress;
 import dev.factd.core.wire.RepairReport;
@@ -20,22 +19,6 @@ import org.junit.jupiter.api.Test;
 class WriteCoalescerTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
   private static final int HOT_KEY_COUNT = 63;
-
-  /** Time stands still, so no hold expires. */
-  private static final class StoppedLoop implements EventLoop {
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-  }
 
   @Test
   void writeThatMergesAllHeldWritesFitsInOneMessage() {

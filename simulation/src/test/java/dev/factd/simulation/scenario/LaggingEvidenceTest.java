@@ -12,9 +12,12 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Key;
@@ -32,14 +35,7 @@ class LaggingEvidenceTest {
   @SeededTest
   void leaderWithOldRedefinitionDoesNotRecreateDeletedFact(long seed) {
     try (TestCluster context = createCluster(seed, 1)) {
-      context.defineQuote();
-      context.writeChange(
-          Change.newBuilder()
-              .setRedefineFact(context.catalog.getInitialDefinition("quote"))
-              .build());
-      context.runFor(200);
-      context.network.dropMessages(matchNode(LAGGING_NODE, ROOT_GROUP, PEER_CHANNEL));
-      context.writeChange(Change.newBuilder().setDeleteFact("quote").build());
+      context.deleteRedefinedQuoteUnseenBy(LAGGING_NODE);
       compactRootLog(context);
 
       electLaggingNode(context);
@@ -111,26 +107,62 @@ class LaggingEvidenceTest {
 
   @SeededTest
   void deposedLeaderWithoutSweepDoesNotAnswerWaitingLookupAsValid(long seed) {
-    try (TestCluster context = createCluster(seed, 1)) {
-      context.defineQuote();
-      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
-      worker.commitJob(worker.takeJob());
-      worker.close();
-      context.putEvidence("rate", 2);
+    try (TestCluster context = createClusterWithStaleQuote(seed)) {
       CompletableFuture<LookupResult> lookup = context.startLookup(SHARD_LEADER, "quote", 1_000);
       context.runFor(100);
 
-      // The wait ends while both leaders are paused, and the deposed one resumes first.
-      context.cluster.getNode(SHARD_LEADER).getShardLoop(0).pause(900 * MILLISECOND);
-      context.network.dropMessages(matchNode(SHARD_LEADER, SHARD_GROUP));
-      context.writeChange(DELETE_RATE);
-      context.electLeader(SHARD_GROUP, 1);
-      context.runFor(500);
-      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
-      context.cluster.getNode(1).getShardLoop(0).pause(1_000 * MILLISECOND);
+      // The wait ends during the pause.
+      pauseShardLeader(context);
+      deposeShardLeaderAndSweep(context);
 
       assertThat(context.waitFor(lookup).getStatus()).isEqualTo(FACT_STATUS_STALE);
     }
+  }
+
+  @SeededTest
+  void deposedLeaderWithoutSweepDoesNotExplainOrScanFactAsValid(long seed) {
+    try (TestCluster context = createClusterWithStaleQuote(seed)) {
+      // Both requests pass the leadership check, which does not need the shard loop.
+      pauseShardLeader(context);
+      NodeApi api = context.getApi(SHARD_LEADER);
+      var explanation = api.explain(ExplainRequest.newBuilder().setKey("quote").build());
+      var scan = api.scanFacts(ScanFactsRequest.getDefaultInstance());
+      context.runFor(20);
+
+      deposeShardLeaderAndSweep(context);
+
+      assertThat(context.waitFor(explanation).getStatus()).isEqualTo(FACT_STATUS_STALE);
+      assertThat(context.waitFor(scan).getFacts(0).getResult().getStatus())
+          .isEqualTo(FACT_STATUS_STALE);
+    }
+  }
+
+  private static TestCluster createClusterWithStaleQuote(long seed) {
+    TestCluster context = createCluster(seed, 1);
+    context.defineQuote();
+    ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+    worker.commitJob(worker.takeJob());
+    worker.close();
+    context.putEvidence("rate", 2);
+    return context;
+  }
+
+  private static void pauseShardLeader(TestCluster context) {
+    context.cluster.getNode(SHARD_LEADER).getShardLoop(0).pause(900 * MILLISECOND);
+  }
+
+  /** Deletes the rate and drops its tombstone. The leader resumes before it hears of a successor. */
+  private static void deposeShardLeaderAndSweep(TestCluster context) {
+    context.network.dropMessages(
+        (senderId, receiverId, channel) ->
+            matchNode(SHARD_LEADER, SHARD_GROUP).matches(senderId, receiverId, channel)
+                || (senderId == 1 && receiverId == SHARD_LEADER));
+    context.writeChange(DELETE_RATE);
+    context.electLeader(SHARD_GROUP, 1);
+    context.runFor(500);
+    assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+    context.runFor(400);
+    context.healNetwork();
   }
 
   /** Each round stops the leader at a later point between a write and the early cutoff. */

@@ -216,6 +216,24 @@ final class TestCluster implements AutoCloseable {
     defineFact("quote", Key.ofEvidence("rate"));
   }
 
+  /** Writes the fact's first definition again, as a revision. */
+  void redefineFact(String key) {
+    writeChange(Change.newBuilder().setRedefineFact(catalog.getInitialDefinition(key)).build());
+  }
+
+  void deleteFact(String key) {
+    writeChange(Change.newBuilder().setDeleteFact(key).build());
+  }
+
+  /** Redefines and deletes {@code quote}. The node gets the shard's log, but not the delete. */
+  void deleteRedefinedQuoteUnseenBy(int nodeId) {
+    defineQuote();
+    redefineFact("quote");
+    runFor(200);
+    network.dropMessages(matchNode(nodeId, ROOT_GROUP, Network.PEER_CHANNEL));
+    deleteFact("quote");
+  }
+
   WriteRequest createWrite(Change change) {
     return writer.assignWriteId(WriteRequest.newBuilder().addChanges(change).setMaxHoldMs(0));
   }

@@ -1,0 +1,65 @@
+package dev.factd.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Put;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteRequest;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RootLeaderTest {
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+
+  private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
+  private final RootLeader leader =
+      new RootLeader(
+          1,
+          Reflection.newProxy(
+              ConsensusGroup.class,
+              (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1])),
+          new StoppedLoop(),
+          new RootState(new EvidenceTable()),
+          new Pacing());
+
+  @Test
+  void writesPastTheQueueLimitAreAppendedOnlyWhenTheirOriginRepeatsThem() throws IOException {
+    List<WriteRequest> writes = LongStream.range(0, 150).mapToObj(this::createWrite).toList();
+
+    writes.forEach(leader::submitWrite);
+    int firstCount = commitEntries();
+    writes.forEach(leader::submitWrite);
+
+    // 128 MiB are queued, and 4 entries are in flight.
+    assertThat(firstCount).isEqualTo(128 + 4);
+    assertThat(commitEntries()).isEqualTo(writes.size() - firstCount);
+  }
+
+  /** Returns the number of writes. */
+  private int commitEntries() throws IOException {
+    int writeCount = 0;
+    for (byte[] payload; (payload = uncommittedPayloads.poll()) != null; ) {
+      writeCount += RootEntry.parseFrom(payload).getWritesCount();
+      leader.onEntryCommitted(payload.length);
+    }
+    return writeCount;
+  }
+
+  private WriteRequest createWrite(long sequence) {
+    return WriteRequest.newBuilder()
+        .setId(WriteId.newBuilder().setClientId(1).setSequence(sequence))
+        .addChanges(
+            Change.newBuilder().setPut(Put.newBuilder().setKey("key" + sequence).setValue(VALUE)))
+        .build();
+  }
+}
