@@ -37,3 +37,9 @@ The receiver now requests parts, children first, because its sweeper drops a seg
 
 `ResultQueue` served other results only while no awaited one was queued. Awaited leases are granted again as fast as their results are
 judged, so nothing bounded that wait. It was not reproduced on a cluster. After seven overtakes the oldest other batch now counts as awaited.
+
+## Hash collisions
+
+The docs claimed that one key never returns the value of another. Rereading every map that is keyed by a hash found two exceptions, and
+`HashCollisionTest` reproduced both. A watch delivered one fact's record to a reader of the other key, and two function names shared their
+workers. Updates now carry the key, and functions are keyed by name. Neither cost was timed.

@@ -117,10 +117,6 @@ public final class FactRecord {
     return new String(readName(functionOffset), StandardCharsets.UTF_8);
   }
 
-  public long getFunctionHash() {
-    return KeyHash.of(KeyHash.FUNCTION, readName(functionOffset));
-  }
-
   public ByteString getParameters() {
     return slice(parametersOffset, parametersLength);
   }

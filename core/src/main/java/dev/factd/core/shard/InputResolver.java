@@ -15,6 +15,7 @@ import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,7 @@ final class InputResolver {
     Watch watch = task.watches == null ? null : task.watches.get(input.getHash());
     if (watch != null
         && watch.record != null
+        && Arrays.equals(watch.input.getKey(), input.getKey())
         && leader.store.isCurrent(watch.record)
         && !leader.evidence.hasDroppedTombstonesAfter(watch.checkedRevision)) {
       return ResolvedInput.of(input, watch.record);
@@ -143,7 +145,8 @@ final class InputResolver {
   void receiveUpdates(ShardMessage message) {
     for (WatchUpdate update : message.getUpdatesList()) {
       Watch watch = watches.get(update.getHash());
-      if (watch == null) {
+      if (watch == null
+          || !(update.getKey().isEmpty() || update.getKey().equals(watch.input.copyKey()))) {
         continue;
       }
       boolean isChanged =

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,8 @@ final class WatchServer {
       byte[] key = request.getKey().toByteArray();
       long hash = KeyHash.of(KeyHash.FACT, key);
       Registration registration = registrations.getAndMoveToLast(hash);
-      if (registration == null) {
+      // The watchers of another key with this hash get its status when they repeat their requests.
+      if (registration == null || !Arrays.equals(registration.key, key)) {
         registration = new Registration(key);
         registrations.put(hash, registration);
       }
@@ -116,7 +118,10 @@ final class WatchServer {
     for (int shard : shards) {
       ShardMessage.Builder draft =
           leader.mail.openDraft(shard, record == null ? 0 : record.getBytes().length);
-      WatchUpdate.Builder update = WatchUpdate.newBuilder().setHash(hash);
+      WatchUpdate.Builder update =
+          WatchUpdate.newBuilder()
+              .setHash(hash)
+              .setKey(UnsafeByteOperations.unsafeWrap(registration.key));
       if (leader.log.isPending(hash)) {
         if (registration.priority == Task.AWAITED) {
           leader.log.expedite(hash);

@@ -6,7 +6,6 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +18,8 @@ final class WorkerPool {
 
   private final ShardLeader leader;
   private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
-  private final Long2ObjectLinkedOpenHashMap<FunctionState> functions =
-      new Long2ObjectLinkedOpenHashMap<>();
+  // By name: a worker of another function with the same hash must not get a fact.
+  private final Map<String, FunctionState> functions = new LinkedHashMap<>();
 
   // The function for which canStartAny was last true.
   private @Nullable FunctionState startable;
@@ -41,16 +40,14 @@ final class WorkerPool {
   }
 
   FunctionState getFunction(FactRecord record) {
-    FunctionState function = functions.get(record.getFunctionHash());
-    return function != null ? function : getFunction(record.getFunction());
+    return getFunction(record.getFunction());
   }
 
   private FunctionState getFunction(String name) {
-    long hash = KeyHash.of(KeyHash.FUNCTION, name);
-    FunctionState function = functions.get(hash);
+    FunctionState function = functions.get(name);
     if (function == null) {
-      function = new FunctionState(nextFunctionId++, name, hash);
-      functions.put(hash, function);
+      function = new FunctionState(nextFunctionId++, name, KeyHash.of(KeyHash.FUNCTION, name));
+      functions.put(name, function);
       refreshFunction(function);
     }
     return function;
@@ -73,17 +70,15 @@ final class WorkerPool {
 
   /** Whether the limit leaves room for those of {@code names} that are new. */
   boolean hasRoomForFunctions(List<String> names) {
-    long newCount =
-        names.stream()
-            .filter(name -> !functions.containsKey(KeyHash.of(KeyHash.FUNCTION, name)))
-            .count();
+    long newCount = names.stream().filter(name -> !functions.containsKey(name)).count();
     return newCount == 0 || functions.size() + newCount <= Limits.MAX_FUNCTION_COUNT;
   }
 
   void onFunctionChange(long hash) {
-    FunctionState function = functions.get(hash);
-    if (function != null) {
-      refreshFunction(function);
+    for (FunctionState function : functions.values()) {
+      if (function.hash == hash) {
+        refreshFunction(function);
+      }
     }
   }
 

@@ -43,7 +43,7 @@ class TaskTest {
   }
 
   private Task createQueuedTask() {
-    FunctionState function = new FunctionState(0, "price", record.getFunctionHash());
+    FunctionState function = new FunctionState(0, "price", KeyHash.of(KeyHash.FUNCTION, "price"));
     Task task = new Task(record, function, new Lane(Lane.UNKNOWN_CAUSE), 0);
     task.enterState(Task.State.QUEUED);
     task.record = record;

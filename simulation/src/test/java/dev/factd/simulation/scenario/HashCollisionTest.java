@@ -17,13 +17,17 @@ import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.RepairState;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
 import dev.factd.simulation.model.Values;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two keys with one hash are never confused. The oracle has no model of collisions. */
 class HashCollisionTest {
@@ -83,6 +87,38 @@ class HashCollisionTest {
 
     // Closing runs the oracle, which recomputes the value without that key.
     context.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void readerOfUndefinedSecondFactDoesNotGetTheFirst(int shardCount) {
+    try (TestCluster sharded = new TestCluster(1, shardCount)) {
+      sharded.defineFact(FIRST_KEY, TestCluster.createProgram(Integer.MAX_VALUE, 500));
+      String firstReader = sharded.findKey("first", 0);
+      String secondReader = sharded.findKey("second", 0);
+      sharded.defineFact(firstReader, Key.ofFact(FIRST_KEY));
+      sharded.startWorker();
+      sharded.runFor(200);
+      sharded.defineFact(secondReader, Key.ofFact(SECOND_KEY));
+
+      sharded.waitUntilValid(firstReader);
+      sharded.runFor(3_000);
+
+      assertThat(sharded.explainFact(secondReader).getRepairState())
+          .isEqualTo(RepairState.REPAIR_STATE_INPUT_UNDEFINED);
+    }
+  }
+
+  @Test
+  void workerOfFirstFunctionGetsNoFactOfTheSecond() {
+    context.functionVersions.put(FIRST_KEY, 1);
+    context.defineFact("quote", new Program(SECOND_KEY, List.of(), 10, 1));
+    context.startWorker();
+
+    context.runFor(1_000);
+
+    assertThat(context.explainFact("quote").getRepairState())
+        .isEqualTo(RepairState.REPAIR_STATE_NO_WORKER);
   }
 
   @Test

@@ -151,7 +151,9 @@ class LaggingEvidenceTest {
     context.cluster.getNode(SHARD_LEADER).getShardLoop(0).pause(900 * MILLISECOND);
   }
 
-  /** Deletes the rate and drops its tombstone. The leader resumes before it hears of a successor. */
+  /**
+   * Deletes the rate and drops its tombstone. The leader resumes before it hears of a successor.
+   */
   private static void deposeShardLeaderAndSweep(TestCluster context) {
     context.network.dropMessages(
         (senderId, receiverId, channel) ->
