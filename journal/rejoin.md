@@ -76,22 +76,33 @@ to A, C, D while C was paused. B deleted its replica, and opened an empty one wh
 old disk. A, B and C all replied, so the survey was complete for the old configuration, and they elected C. The rule assumed that only
 a fault empties a replica, but a move does too.
 
-An empty replica that is no member of its own configuration now makes a survey also cover that configuration, unless a majority of
-restored voters has replied.
-
-| Version | Seeds that stall | Why |
+| Option | Seeds that stall | Verdict |
 | --- | --- | --- |
-| Before | 2 of 600,000 | Other causes |
-| Any empty replica that is no voter in its own configuration | 3 of 3,000 | A wiped root learner knows only the founding voters, which may be removed. |
-| Only non-members, and only without a restored majority (chosen) | 34 of 300,000 | A survey cannot tell whether the empty replica's configuration is older or newer than the log's. If it is older, it names a node that has left. |
+| None | 2 of 600,000 | Loses data |
+| Also survey the configuration of any empty replica that is no voter in it | 3 of 3,000 | A wiped root learner knows only the founding voters, which may be removed. |
+| The same for non-members only, and only without a restored majority (release 0.1.0) | 34 of 300,000 | A survey cannot tell whether the empty replica's configuration is older or newer than the log's. It also stops working once B has copied an entry. |
+| End a move only when every new voter has the new configuration | Not built | The first guess at a complete fix. It misses a lagging voter that the move itself removes, such as a partitioned one. |
+| **The layout records the log position at which a move ended** | See [simulation.md](simulation.md#large-seed-ranges) | Chosen |
 
-So the fix trades one loss of data in 900,000 seeds for a stall in 9,000, which needs an operator. It is also partial: it does not apply
-once B has copied the first entries, nor if a demoted root voter loses its disk (seed 5036571).
+Both failed rules lacked an order between the layout's configuration and the log's, and the position gives one. A shard's leader reports
+it with the reached target, and the layout that lets B delete its replica stores it. Every replica is opened from a layout at least that
+new. One whose log is older reports the layout's position and voters in place of its own, so the survey's existing rule, "the newest log's
+voters must reply", does the rest. No message changed. `--force-members` ignores the position but adopts its term, so that the surviving
+log is newer at the next start.
 
-Not built, and probably better: end a move only when every new voter has the new configuration, so that no lagging voter outlives the
-old replicas. That needs the followers' match indexes in the consensus interface. Asking restored voters again after a survey's timeout
-is a one-line change that ends the stall of seed 4258731, and 10 of the 35 failed seeds of `aaab202` pass with it. It has not been through
-the fault runs, so it is not applied.
+The root group has no such position, and needs none for one lost disk: a demoted voter stays a learner and keeps its log. Seed 5036571
+wiped a voter and a demoted voter at once, while the third lagged.
+
+| Option | Result |
+| --- | --- |
+| A majority of empty disks never gets a floor if another log exists | Stalled 2 of about 3,000 seeds: a founder that has not yet received an entry is empty too, so one lost disk sufficed. |
+| **A majority of empty disks also waits for the learners** | Chosen. It misses only a new voter that the lagging one has never heard of. Two nodes that lose their data at once can always recreate a consistent old cluster, so `docs/guarantees.md` limits P1 to one at a time. |
+
+Two more faults were fixed with it:
+
+- The scripted test of that seed showed that a later survey could lower the floor after hearing only the *old* voters, because each starts
+  from the replica's own configuration. Lowering now needs enough replies from the configuration that set the floor too.
+- A survey never asked a restored voter twice, so it never learned that a silent one had been removed (seed 4258731). It now asks again after its timeout.
 
 ## Overrides
 

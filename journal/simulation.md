@@ -92,13 +92,10 @@ The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores ru
 | Seed | Symptom | Cause |
 | --- | --- | --- |
 | 2002277 | P2: a waiting lookup returned VALID for a stale fact | A deposed leader's wait ended after the next leader's sweep had let its node drop a tombstone, so its unmarked record looked current. The same bug had been fixed for watches only. Lookups, explains and scans now get no answer from a leader that lacks a sweep. |
-| 3112614 | P1: two entries at one index | A replica that left a group and was opened again answered for the old configuration. Fixed in part; see [rejoin.md](rejoin.md#a-voter-that-lags-behind-a-membership-change). |
+| 3112614 | P1: two entries at one index | A replica that left a group and was opened again answered for the old configuration. Fixed; see [rejoin.md](rejoin.md#a-voter-that-lags-behind-a-membership-change). |
 | 3110978, 4013010, 4019373, 4116601 | Dropped tombstones stayed in memory | A snapshot filled their queue in table order, so a newer one blocked older ones until the next sweep. The queue is now sorted after a load. |
-| 4221933 | No root leader | The simulated Raft sends no vote rejection, so the only electable node stayed nine terms behind a lagging candidate. Not fixed. |
-| 4258731 | A joining node waits for ever for a removed voter | A survey never asks a restored voter again, so it never learns of the removal. Not fixed; see rejoin.md. |
-| 5036571 | P1: two entries at one index | The injector emptied two founders' disks at once, because it took the first, crashed and no longer a voter, as caught up. Not fixed. |
+| 4221933 | No root leader | The simulated Raft sends no vote rejection, so the only electable node stayed nine terms behind a lagging candidate. It now returns its term, as Raft does. |
+| 4258731 | A joining node waits for ever for a removed voter | A survey never asks a restored voter again, so it never learns of the removal. Fixed; see rejoin.md. |
+| 5036571 | P1: two entries at one index | The injector emptied two founders' disks at once, because it took the first, crashed and no longer a voter, as caught up. The injector is unchanged; the empty voters now wait for the learners. |
 
-These seeds do not converge at `aaab202`, against 2 in 600,000 before the change to the rejoin rule:
-5032026, 5043414, 5049789, 5053740, 5073786, 5076432, 5083179, 5092245, 5099220, 5111904, 5117727, 5120079, 5146173, 5148216,
-5151495, 5151810, 5156901, 5161863, 5171163, 5174847, 5179269, 5190975, 5226072, 5228667, 5234841, 5247567, 5249343, 5250438,
-5258496, 5270292, 5274504, 5276973, 5283231, 5288748.
+The other 34 seeds of `aaab202` stalled because of the first fix for 3112614, which has been replaced.

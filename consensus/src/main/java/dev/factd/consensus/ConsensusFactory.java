@@ -8,14 +8,15 @@ public interface ConsensusFactory {
    * Opens a replica without blocking. It loads its snapshot, replays its log and then rejoins.
    *
    * @param groupId 0 for the root group, otherwise the shard plus 1
-   * @param knownMembers the members to assume if the disk names none; a node that is not among them
-   *     waits until a leader adds it
+   * @param knownMembers the members to assume if the disk names none or older ones; a node that is
+   *     not among them waits until a leader adds it. They must be at least as new as those that
+   *     allowed this node to delete an earlier replica of the group.
    * @param preferredLeader the node that campaigns first when the group has no leader
    * @param executor runs the calls to {@code stateMachine}, one at a time and in order
    */
   ConsensusGroup openGroup(
       int groupId,
-      Members knownMembers,
+      CommittedMembers knownMembers,
       int preferredLeader,
       StateMachine stateMachine,
       Executor executor);

@@ -21,7 +21,7 @@ public interface StateMachine {
   /**
    * Reports the committed members: at the start, after a snapshot is loaded, and on each change.
    */
-  void onMembersChange(Members members);
+  void onMembersChange(CommittedMembers members);
 
   /**
    * The replica has rejoined: it has applied the last index that a confirmed leader had after this

@@ -8,8 +8,9 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.raft.rpc.Peers;
 import dev.factd.raft.storage.SnapshotFileReader;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class Applier extends StateMachineAdapter {
 
   private void completeRun(long index) {
     reportConfigurationsThrough(index);
-    LogPosition position = new LogPosition(node.getLogManager().getTerm(index), index);
+    LogPosition position = readPosition(index);
     leadership.announceCommit(position, noticeRecipients);
     noticeRecipients.removeIf(
         nodeId ->
@@ -104,20 +105,24 @@ final class Applier extends StateMachineAdapter {
   private void reportConfigurationsThrough(long index) {
     while (handledIndex < index) {
       handledIndex++;
-      reportMembers(
+      Members newMembers =
           Peers.toMembership(node.getLogManager().getConfiguration(handledIndex))
-              .getEffectiveMembers(),
-          false);
+              .getEffectiveMembers();
+      if (!newMembers.equals(members)) {
+        reportMembers(newMembers, readPosition(handledIndex));
+      }
     }
   }
 
-  private void reportMembers(Members newMembers, boolean isAfterSnapshot) {
-    if (isAfterSnapshot || !newMembers.equals(members)) {
-      members = newMembers;
-      noticeRecipients.addAll(newMembers.voters());
-      noticeRecipients.addAll(newMembers.learners());
-      delivery.reportMembers(newMembers);
-    }
+  private LogPosition readPosition(long index) {
+    return new LogPosition(node.getLogManager().getTerm(index), index);
+  }
+
+  private void reportMembers(Members newMembers, LogPosition position) {
+    members = newMembers;
+    noticeRecipients.addAll(newMembers.voters());
+    noticeRecipients.addAll(newMembers.learners());
+    delivery.reportMembers(new CommittedMembers(newMembers, position));
   }
 
   @Override
@@ -148,8 +153,9 @@ final class Applier extends StateMachineAdapter {
     }
     SnapshotMeta meta = reader.load();
     handledIndex = meta.getLastIncludedIndex();
-    reportMembers(Peers.toMembership(meta).getEffectiveMembers(), true);
-    delivery.reportApplied(new LogPosition(meta.getLastIncludedTerm(), handledIndex));
+    LogPosition position = new LogPosition(meta.getLastIncludedTerm(), handledIndex);
+    reportMembers(Peers.toMembership(meta).getEffectiveMembers(), position);
+    delivery.reportApplied(position);
     return true;
   }
 

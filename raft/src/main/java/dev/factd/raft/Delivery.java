@@ -1,8 +1,9 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.consensus.rejoin.LogPosition;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -85,10 +86,10 @@ final class Delivery {
         });
   }
 
-  void reportMembers(Members members) {
+  void reportMembers(CommittedMembers members) {
     execute(
         () -> {
-          reportedMembers = members;
+          reportedMembers = members.members();
           stateMachine.onMembersChange(members);
         });
   }

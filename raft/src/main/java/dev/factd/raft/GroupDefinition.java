@@ -1,13 +1,13 @@
 package dev.factd.raft;
 
-import dev.factd.consensus.Members;
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.StateMachine;
 import java.util.concurrent.Executor;
 
 /** The arguments of {@link RaftConsensus#openGroup}. */
 record GroupDefinition(
     int groupId,
-    Members knownMembers,
+    CommittedMembers knownMembers,
     int preferredLeader,
     StateMachine stateMachine,
     Executor executor) {}

@@ -1,7 +1,7 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.GroupChannel;

@@ -3,9 +3,9 @@ package dev.factd.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
-import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
@@ -104,7 +104,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   @Override
   public synchronized ConsensusGroup openGroup(
       int groupId,
-      Members knownMembers,
+      CommittedMembers knownMembers,
       int preferredLeader,
       StateMachine stateMachine,
       Executor executor) {

@@ -16,7 +16,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
-import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.raft.rpc.Peers;
 import java.lang.invoke.MethodHandles;

@@ -2,8 +2,8 @@ package dev.factd.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;

@@ -77,7 +77,8 @@ final class Replica {
     RaftSettings settings = context.settings();
     return !settings.isDiskTrusted()
         && settings.survivors().isEmpty()
-        && definition.knownMembers().voters().stream().anyMatch(id -> id != context.nodeId());
+        && definition.knownMembers().members().voters().stream()
+            .anyMatch(id -> id != context.nodeId());
   }
 
   /** Loads the snapshot and starts to rejoin. */
@@ -185,7 +186,7 @@ final class Replica {
     NodeOptions options = new TransportNodeOptions(channel, rejoin::mayCampaign);
     options.setFsm(applier);
     options.setServiceFactory(new StorageFactory());
-    options.setInitialConf(Peers.toConfiguration(definition.knownMembers()));
+    options.setInitialConf(Peers.toConfiguration(definition.knownMembers().members()));
     options.setSnapshotUri("enabled");
     options.setSnapshotIntervalSecs(0);
     options.setElectionTimeoutMs(ElectionTrigger.TIMEOUT_MILLIS);

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
-import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.LogPosition;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.proto.ReplicaProtos.Query;

@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
@@ -61,7 +62,8 @@ final class BenchmarkNode implements StateMachine {
           new BenchmarkNode(groupId, Integer.parseInt(args[3]), Integer.parseInt(args[4]));
       Executor executor = Executors.newSingleThreadExecutor();
       state.group.complete(
-          node.consensus.openGroup(groupId, members, groupId % 3, state, executor));
+          node.consensus.openGroup(
+              groupId, CommittedMembers.createFounding(members), groupId % 3, state, executor));
     }
     while (System.in.read() >= 0) {
       System.out.println(
@@ -107,7 +109,7 @@ final class BenchmarkNode implements StateMachine {
   }
 
   @Override
-  public void onMembersChange(Members members) {}
+  public void onMembersChange(CommittedMembers members) {}
 
   @Override
   public void onCaughtUp() {}

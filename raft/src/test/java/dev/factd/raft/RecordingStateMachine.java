@@ -2,6 +2,7 @@ package dev.factd.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import java.io.DataInputStream;
@@ -56,7 +57,8 @@ final class RecordingStateMachine implements StateMachine {
   }
 
   @Override
-  public void onMembersChange(Members members) {
+  public void onMembersChange(CommittedMembers committed) {
+    Members members = committed.members();
     reportedMembers.add(members);
   }
 

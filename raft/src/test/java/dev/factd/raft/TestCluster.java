@@ -3,6 +3,7 @@ package dev.factd.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import java.io.IOException;
@@ -115,7 +116,12 @@ final class TestCluster implements AutoCloseable {
   void openGroup(int nodeId, TestNode node) {
     RecordingStateMachine state = new RecordingStateMachine();
     ConsensusGroup group =
-        node.consensus.openGroup(groupId, knownMembers, preferredLeader, state, node.executor);
+        node.consensus.openGroup(
+            groupId,
+            CommittedMembers.createFounding(knownMembers),
+            preferredLeader,
+            state,
+            node.executor);
     nodes.put(nodeId, new Running(node, group, state));
   }
 

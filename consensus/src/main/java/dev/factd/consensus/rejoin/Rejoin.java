@@ -1,7 +1,8 @@
 package dev.factd.consensus.rejoin;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Voters must change through a joint configuration. Otherwise a majority of the new voters could
  * commit a change that no reply to a survey of the old ones reveals.
+ *
+ * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
+ * the entries that replaced its old configuration. So a replica whose log is older than the members
+ * that it was opened with reports those members and their position instead of its own.
  */
 public final class Rejoin {
   /** The ticks for which a survey waits before it gives up on the silent voters. */
@@ -48,9 +53,11 @@ public final class Rejoin {
     void sendQuery(int nodeId, PositionQuery query);
   }
 
-  private record Floor(long term, LogPosition position) {}
+  /** Only a survey that suffices for {@code membership} too may lower {@code position}. */
+  private record Floor(long term, LogPosition position, Membership membership) {}
 
   private final int nodeId;
+  private final CommittedMembers knownMembers;
   private final Set<Integer> survivors;
   private final Host host;
   private final Set<Integer> contacts = new TreeSet<>();
@@ -77,19 +84,24 @@ public final class Rejoin {
    * @param survivors if not empty, the operator's list of the only nodes that still exist
    */
   public Rejoin(
-      int nodeId, Members knownMembers, Set<Integer> survivors, long firstQueryId, Host host) {
+      int nodeId,
+      CommittedMembers knownMembers,
+      Set<Integer> survivors,
+      long firstQueryId,
+      Host host) {
     this.nodeId = nodeId;
+    this.knownMembers = knownMembers;
     this.survivors = survivors;
     this.host = host;
     nextQueryId = firstQueryId;
-    newestState = host.readState();
-    contacts.addAll(knownMembers.voters());
+    newestState = readKnownState();
+    contacts.addAll(knownMembers.members().voters());
     survey = new Survey(nodeId, new PositionQuery(nextQueryId++, Set.of()));
   }
 
   /** Takes the disk as current, on the operator's word. */
   public void trustDisk() {
-    floor = new Floor(host.readState().term(), LogPosition.EMPTY);
+    setFloor();
   }
 
   /** Advances timeouts and repeats queries. Call it at the start, and then at a fixed interval. */
@@ -108,7 +120,7 @@ public final class Rejoin {
   public PositionReply answerQuery(PositionQuery query) {
     query.nodesToFence().forEach(this::fenceNode);
     return new PositionReply(
-        query.id(), host.readState(), isRestored(), Set.copyOf(fences.keySet()));
+        query.id(), readKnownState(), isRestored(), Set.copyOf(fences.keySet()));
   }
 
   public void onReply(int senderId, PositionReply reply) {
@@ -179,17 +191,36 @@ public final class Rejoin {
   /** Describes what a replica that has not caught up waits for. */
   public String describeWait() {
     if (isFoundingBlocked()) {
-      return newestState.lastEntry().equals(LogPosition.EMPTY)
-          ? "waiting for nodes " + listSilentLearners() + " to confirm that the cluster is new"
-          : "every voter has an empty disk, but another node has data; see the survivors option";
+      return listSilentLearners().isEmpty()
+          ? "every voter has an empty disk, but another node has data; see the survivors option"
+          : "most voters have an empty disk; waiting for nodes "
+              + listSilentLearners()
+              + " to confirm that the cluster is new or has the same voters";
     }
     if (floor == null) {
       return "waiting for the log positions of nodes "
-          + listSilentVoters()
+          + survey.listSilentVoters(getMembership())
           + ", because this disk may be out of date";
     }
     LogPosition target = getCatchUpTarget();
     return target == null ? "waiting for a leader" : "catching up to log index " + target.index();
+  }
+
+  /** Returns the replica's state, or that of {@code knownMembers} if its log is older. */
+  private ReplicaState readKnownState() {
+    ReplicaState state = host.readState();
+    return state.lastEntry().isAtLeast(getKnownPosition())
+        ? state
+        : new ReplicaState(
+            Math.max(state.term(), knownMembers.position().term()),
+            state.isLeaderOrCandidate(),
+            knownMembers.position(),
+            new Membership(knownMembers.members(), List.of()));
+  }
+
+  /** Survivors must go on with the best log that they have, even if it lacks committed entries. */
+  private LogPosition getKnownPosition() {
+    return survivors.isEmpty() ? knownMembers.position() : LogPosition.EMPTY;
   }
 
   private void fenceNode(int node) {
@@ -203,42 +234,9 @@ public final class Rejoin {
     return survivors.isEmpty() ? membership : membership.restrictTo(survivors);
   }
 
-  /**
-   * Returns the newest configuration, and that of each of its voters that may have left the group
-   * and been opened again. The change that removed such a replica may be known only to the voters
-   * that it was opened with. A majority of restored voters would have revealed that change.
-   */
-  private List<Membership> listSurveyedMemberships() {
-    Membership newest = getMembership();
-    List<Membership> memberships = new ArrayList<>(List.of(newest));
-    if (survivors.isEmpty() && !survey.hasRestoredMajority(newest)) {
-      for (int voter : newest.listAllVoters()) {
-        PositionReply reply = survey.getReplies().get(voter);
-        ReplicaState state =
-            voter == nodeId ? host.readState() : reply == null ? null : reply.state();
-        if (state != null && state.isWaitingToJoin(voter)) {
-          memberships.add(state.membership());
-        }
-      }
-    }
-    return memberships;
-  }
-
-  private Set<Integer> listSilentVoters() {
-    Set<Integer> silentVoters = new TreeSet<>();
-    listSurveyedMemberships()
-        .forEach(membership -> silentVoters.addAll(survey.listSilentVoters(membership)));
-    return silentVoters;
-  }
-
-  private boolean isSurveySufficient(Set<Integer> fencedNodes) {
-    return listSurveyedMemberships().stream()
-        .allMatch(membership -> survey.isSufficient(membership, fencedNodes));
-  }
-
   private void handleSurveyTimeout() {
-    Set<Integer> silentVoters = listSilentVoters();
-    if (floor == null && isSurveySufficient(silentVoters)) {
+    Set<Integer> silentVoters = survey.listSilentVoters(getMembership());
+    if (floor == null && survey.isSufficient(getMembership(), silentVoters)) {
       startSurvey(null, silentVoters);
     } else if (!survey.getQuery().nodesToFence().isEmpty()) {
       startSurvey(null, Set.of());
@@ -252,9 +250,11 @@ public final class Rejoin {
   }
 
   private void sendSurveyQueries() {
-    listSurveyedMemberships().forEach(membership -> contacts.addAll(membership.listAllVoters()));
+    contacts.addAll(getMembership().listAllVoters());
     for (int contact : contacts) {
-      if (contact != nodeId && !survey.hasRestoredReply(contact)) {
+      // After the timeout, a newer reply may show that the silent voters have been removed.
+      if (contact != nodeId
+          && (!survey.hasRestoredReply(contact) || surveyTickCount > SURVEY_TIMEOUT_TICKS)) {
         host.sendQuery(contact, survey.getQuery());
       }
     }
@@ -262,7 +262,8 @@ public final class Rejoin {
 
   private void evaluateSurvey() {
     Set<Integer> nodesToFence = survey.getQuery().nodesToFence();
-    if (!isSurveySufficient(nodesToFence)) {
+    if (!survey.isSufficient(getMembership(), nodesToFence)
+        || (floor != null && !survey.isSufficient(floor.membership(), nodesToFence))) {
       return;
     }
     if (isFoundingBlocked()) {
@@ -272,7 +273,7 @@ public final class Rejoin {
     } else if (previousSurvey != null) {
       setFloor(previousSurvey, survey);
       // Surveys go on until the log reaches the floor: its only holder may lose its disk.
-      newestState = host.readState();
+      newestState = readKnownState();
       startSurvey(null, Set.of());
     } else {
       // Replies are not simultaneous. A second survey sees what moved between their senders.
@@ -283,16 +284,20 @@ public final class Rejoin {
   }
 
   /**
-   * Voters that all have empty disks would start a new log. They may only if every learner's log is
-   * empty too: otherwise the group exists, and its learners would go on serving the old state.
+   * If most voters have empty disks, the learners must reply too: they may have become the voters
+   * since. Voters that are all empty would start a new log, and may only if every learner is empty
+   * too. Otherwise the group exists, and its learners would go on serving the old state.
    */
   private boolean isFoundingBlocked() {
-    return floor == null
-        && survivors.isEmpty()
-        && host.readState().isEmpty()
-        && getMembership().listAllVoters().stream()
-            .allMatch(voter -> voter == nodeId || survey.hasReplyFromEmptyDisk(voter))
-        && !(newestState.lastEntry().equals(LogPosition.EMPTY) && listSilentLearners().isEmpty());
+    if (floor != null || !survivors.isEmpty() || !host.readState().isEmpty()) {
+      return false;
+    }
+    Set<Integer> voters = getMembership().listAllVoters();
+    long emptyCount =
+        voters.stream().filter(id -> id == nodeId || survey.hasReplyFromEmptyDisk(id)).count();
+    return listSilentLearners().isEmpty()
+        ? emptyCount == voters.size() && !newestState.lastEntry().equals(LogPosition.EMPTY)
+        : emptyCount > voters.size() / 2;
   }
 
   private List<Integer> listSilentLearners() {
@@ -303,8 +308,9 @@ public final class Rejoin {
 
   private void setFloor(Survey... surveys) {
     Membership membership = getMembership();
-    long term = host.readState().term();
-    LogPosition position = LogPosition.EMPTY;
+    // A log that survivors continue in a later term is then newer than knownMembers.
+    long term = Math.max(host.readState().term(), knownMembers.position().term());
+    LogPosition position = getKnownPosition();
     for (Survey completedSurvey : surveys) {
       // Only voters count: a learner may hold entries that no possible leader has.
       for (int voter : membership.listAllVoters()) {
@@ -316,13 +322,13 @@ public final class Rejoin {
       }
     }
     if (floor == null) {
-      floor = new Floor(term, position);
+      floor = new Floor(term, position, membership);
       host.adoptTerm(term);
       if (!survivors.isEmpty()) {
         host.forceMembers(membership.members());
       }
     } else if (!position.isAtLeast(floor.position())) {
-      floor = new Floor(floor.term(), position);
+      floor = new Floor(floor.term(), position, membership);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.factd.consensus.rejoin;
 
+import dev.factd.consensus.LogPosition;
+
 /**
  * The Raft state of a replica at one instant.
  *
@@ -11,14 +13,5 @@ public record ReplicaState(
   /** Returns whether the replica has neither voted nor stored an entry. */
   boolean isEmpty() {
     return term == 0 && lastEntry.equals(LogPosition.EMPTY);
-  }
-
-  /**
-   * Returns whether this state of {@code nodeId} has no entry, and does not list it as a member.
-   */
-  boolean isWaitingToJoin(int nodeId) {
-    return lastEntry.equals(LogPosition.EMPTY)
-        && !membership.listAllVoters().contains(nodeId)
-        && !membership.members().learners().contains(nodeId);
   }
 }

@@ -43,12 +43,6 @@ final class Survey {
     return reply != null && reply.isRestored();
   }
 
-  boolean hasRestoredMajority(Membership membership) {
-    return membership.listVoterSets().stream()
-        .allMatch(
-            voters -> voters.stream().filter(this::hasRestoredReply).count() > voters.size() / 2);
-  }
-
   /** Returns whether the replies suffice, provided that their senders fence {@code fencedNodes}. */
   boolean isSufficient(Membership membership, Set<Integer> fencedNodes) {
     return membership.listVoterSets().stream()

@@ -2,97 +2,150 @@ package dev.factd.consensus.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Node 3 has replaced node 1, whose replica was deleted and then opened again. Node 2 lags behind
- * that whole change, and node 0 has an old disk, so only node 3 has the committed entries.
+ * Node 3 has replaced node 1 as a voter. Node 2 lags behind that whole change, and nodes 0 and 1
+ * have lost entries, so only node 3 has the committed ones.
  */
 class ReopenedReplicaTest {
-  private static final Map<Integer, ReplicaState> STATES =
-      Map.of(
-          0, createState(new LogPosition(1, 4), 0, 1, 2),
-          1, createState(LogPosition.EMPTY, 0, 2, 3),
-          2, createState(new LogPosition(1, 9), 0, 1, 2),
-          3, createState(new LogPosition(1, 13), 0, 2, 3));
+  private static final Members OLD_MEMBERS = new Members(List.of(0, 1, 2), List.of());
+  private static final Members OLD_WITH_LEARNER = new Members(List.of(0, 1, 2), List.of(3));
+  private static final Members NEW_MEMBERS = new Members(List.of(0, 2, 3), List.of());
+  private static final CommittedMembers FOUNDING = CommittedMembers.createFounding(OLD_MEMBERS);
+  private static final CommittedMembers MOVED =
+      new CommittedMembers(NEW_MEMBERS, new LogPosition(1, 12));
 
+  private final Map<Integer, ScriptedHost> hosts = new TreeMap<>();
+  private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
+  private Set<Integer> reachableIds = Set.of();
+
+  /** Node 0 has an old disk. Node 1 was opened again, and has copied {@code copiedEntryCount}. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void oldVotersDoNotElectTheLaggingReplica(int nodeId) {
-    ScriptedHost host = new ScriptedHost(nodeId);
+  @ValueSource(ints = {0, 2})
+  void reopenedReplicaRevealsTheNewVoters(int copiedEntryCount) {
+    openReplica(0, 4, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(1, copiedEntryCount, OLD_MEMBERS, MOVED, Set.of());
 
-    host.answerQueriesOf(Set.of(0, 1, 2));
-    assertThat(host.mayVoteFor(2)).isFalse();
-    assertThat(host.rejoin.describeWait()).contains("[3]");
+    assertThatOnlyNewVoterIsElectable(OLD_MEMBERS);
+  }
 
-    host.answerQueriesOf(Set.of(0, 1, 2, 3));
-    assertThat(host.mayVoteFor(3)).isTrue();
+  @Test
+  void emptyMajorityWaitsForTheLearners() {
+    openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(1, 0, OLD_MEMBERS, FOUNDING, Set.of());
+
+    assertThatOnlyNewVoterIsElectable(OLD_WITH_LEARNER);
+  }
+
+  @Test
+  void trustedDiskThatLacksTheMoveDoesNotCampaign() {
+    ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, MOVED, Set.of());
+
+    host.rejoin.trustDisk();
+
+    assertThat(host.rejoin.isRestored()).isFalse();
+  }
+
+  @Test
+  void survivorThatLacksTheMoveContinuesInALaterTerm() {
+    CommittedMembers laterMove = new CommittedMembers(NEW_MEMBERS, new LogPosition(5, 12));
+    ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, laterMove, Set.of(0));
+
+    runSurveysAmong(Set.of(0));
+
+    assertThat(host.rejoin.isRestored()).isTrue();
+    assertThat(host.members.voters()).containsExactly(0);
+    assertThat(host.term).isEqualTo(5);
+  }
+
+  private void assertThatOnlyNewVoterIsElectable(Members laggingMembers) {
+    openReplica(2, 9, laggingMembers, FOUNDING, Set.of()).rejoin.trustDisk();
+    openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    List<ScriptedHost> damagedHosts = List.of(hosts.get(0), hosts.get(1));
+
+    runSurveysAmong(Set.of(0, 1, 2));
+    assertThat(damagedHosts)
+        .noneMatch(host -> host.mayVoteFor(2))
+        .allMatch(host -> host.rejoin.describeWait().contains("[3]"));
+
+    runSurveysAmong(Set.of(0, 1, 2, 3));
+    assertThat(damagedHosts).allMatch(host -> host.mayVoteFor(3));
 
     // Later surveys must not lower the floor.
-    host.answerQueriesOf(Set.of(0, 1, 2));
-    assertThat(host.mayVoteFor(2)).isFalse();
+    runSurveysAmong(Set.of(0, 1, 2));
+    assertThat(damagedHosts).noneMatch(host -> host.mayVoteFor(2));
   }
 
-  private static ReplicaState createState(LogPosition lastEntry, Integer... voters) {
-    Membership membership = new Membership(new Members(List.of(voters), List.of()), List.of());
-    return new ReplicaState(1, false, lastEntry, membership);
+  private ScriptedHost openReplica(
+      int nodeId, int entryCount, Members members, CommittedMembers known, Set<Integer> survivors) {
+    hosts.put(nodeId, new ScriptedHost(nodeId, entryCount, members, known, survivors));
+    return hosts.get(nodeId);
   }
 
-  private static final class ScriptedHost implements Rejoin.Host {
-    private final int nodeId;
-    private final Rejoin rejoin;
-    private final ArrayDeque<Map.Entry<Integer, PositionQuery>> queries = new ArrayDeque<>();
-
-    ScriptedHost(int nodeId) {
-      this.nodeId = nodeId;
-      rejoin = new Rejoin(nodeId, readState().membership().members(), Set.of(), 1, this);
-    }
-
-    /** Runs three survey timeouts, and drops the queries to other nodes. */
-    void answerQueriesOf(Set<Integer> reachableIds) {
-      for (int tick = 0; tick < 3 * Rejoin.SURVEY_TIMEOUT_TICKS; tick++) {
-        rejoin.onTick();
-        while (!queries.isEmpty()) {
-          Map.Entry<Integer, PositionQuery> query = queries.remove();
-          int peerId = query.getKey();
-          if (reachableIds.contains(peerId)) {
-            boolean isRestored = peerId >= 2;
-            rejoin.onReply(
-                peerId,
-                new PositionReply(query.getValue().id(), STATES.get(peerId), isRestored, Set.of()));
-          }
-        }
+  /** Runs three survey timeouts, and drops the messages to other nodes than {@code nodeIds}. */
+  private void runSurveysAmong(Set<Integer> nodeIds) {
+    reachableIds = nodeIds;
+    for (int tick = 0; tick < 3 * Rejoin.SURVEY_TIMEOUT_TICKS; tick++) {
+      nodeIds.forEach(nodeId -> hosts.get(nodeId).rejoin.onTick());
+      while (!messages.isEmpty()) {
+        messages.remove().run();
       }
+    }
+  }
+
+  private final class ScriptedHost implements Rejoin.Host {
+    private final LogPosition lastEntry;
+    private final Rejoin rejoin;
+    private Members members;
+    private long term;
+
+    ScriptedHost(
+        int nodeId,
+        int entryCount,
+        Members members,
+        CommittedMembers known,
+        Set<Integer> survivors) {
+      this.members = members;
+      term = entryCount == 0 ? 0 : 1;
+      lastEntry = new LogPosition(term, entryCount);
+      rejoin = new Rejoin(nodeId, known, survivors, 1, this);
     }
 
     boolean mayVoteFor(int candidateId) {
-      return rejoin.mayVote(candidateId, 2, STATES.get(candidateId).lastEntry());
+      return rejoin.mayVote(candidateId, 2, hosts.get(candidateId).lastEntry);
     }
 
     @Override
     public ReplicaState readState() {
-      return STATES.get(nodeId);
+      return new ReplicaState(term, false, lastEntry, new Membership(members, List.of()));
     }
 
     @Override
     public void adoptTerm(long term) {
-      assertThat(term).isEqualTo(readState().term());
+      this.term = Math.max(this.term, term);
     }
 
     @Override
     public void forceMembers(Members members) {
-      throw new AssertionError("forceMembers was called without survivors");
+      this.members = members;
     }
 
     @Override
     public void sendQuery(int peerId, PositionQuery query) {
-      queries.add(Map.entry(peerId, query));
+      if (reachableIds.contains(peerId)) {
+        messages.add(() -> rejoin.onReply(peerId, hosts.get(peerId).rejoin.answerQuery(query)));
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.factd.consensus.rejoin;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +58,13 @@ final class SimulatedReplica implements Rejoin.Host {
     log = disk.log;
     commitCountAtStart = simulation.committedEntries.size();
 
-    rejoin = new Rejoin(nodeId, simulation.members, Set.of(), simulation.random.nextLong(), this);
+    rejoin =
+        new Rejoin(
+            nodeId,
+            CommittedMembers.createFounding(simulation.members),
+            Set.of(),
+            simulation.random.nextLong(),
+            this);
     if (defect == Defect.TRUSTS_DISK) {
       rejoin.trustDisk();
     }

@@ -137,7 +137,9 @@ final class LayoutController {
         reports.put(
             shard,
             new ClusterObservation.ShardReport(
-                leadership.getVotersList(), leadership.getReachedGeneration()));
+                leadership.getVotersList(),
+                leadership.getReachedGeneration(),
+                leadership.getReachedPosition()));
       }
     }
     return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), reports);

@@ -8,7 +8,6 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
-import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +51,7 @@ final class ReplicaManager {
       ShardReplica replica = shards.getReplica(shard);
       if (Layouts.listHosts(placement).contains(nodeId)) {
         if (replica == null) {
-          openReplica(shard, placement.getReplicasList());
+          openReplica(shard, placement);
         }
       } else if (replica != null) {
         shards.setReplica(shard, null);
@@ -65,11 +64,12 @@ final class ReplicaManager {
     hasDeletedObsoleteFiles = true;
   }
 
-  /** A node that is only in the target is not in {@code replicas}, so it cannot found a group. */
-  private void openReplica(int shard, List<Integer> replicas) {
+  /** A node that is only in the target is not in the replicas, so it cannot found a group. */
+  private void openReplica(int shard, Placement placement) {
     ShardReplica replica =
-        new ShardReplica(shard, replicas, host, environment.getShardLoop(shard), random.nextLong());
-    replica.open(environment.getConsensusFactory(), replicas.getFirst());
+        new ShardReplica(
+            shard, placement, host, environment.getShardLoop(shard), random.nextLong());
+    replica.open(environment.getConsensusFactory(), placement.getReplicas(0));
     shards.setReplica(shard, replica);
   }
 

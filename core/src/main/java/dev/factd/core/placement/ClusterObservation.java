@@ -1,6 +1,7 @@
 package dev.factd.core.placement;
 
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.EntryPosition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,10 @@ public record ClusterObservation(
    * What a shard's leader reports.
    *
    * @param reachedGeneration the generation of the newest placement that its voters have reached
+   * @param reachedPosition the entry of its log as of which they are that placement's target
    */
-  public record ShardReport(List<Integer> voters, long reachedGeneration) {}
+  public record ShardReport(
+      List<Integer> voters, long reachedGeneration, EntryPosition reachedPosition) {}
 
   /** Returns the observation of a cluster in which every group has followed {@code layout}. */
   public static ClusterObservation assumeConverged(
@@ -33,7 +36,9 @@ public record ClusterObservation(
     Map<Integer, ShardReport> reports = new HashMap<>();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       List<Integer> voters = Layouts.getDesiredReplicas(layout.getShards(shard));
-      reports.put(shard, new ShardReport(voters, layout.getGeneration()));
+      reports.put(
+          shard,
+          new ShardReport(voters, layout.getGeneration(), EntryPosition.getDefaultInstance()));
     }
     return new ClusterObservation(nodeHealth, Set.copyOf(layout.getVotersList()), reports);
   }

@@ -1,7 +1,10 @@
 package dev.factd.core.placement;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
 import java.util.HashSet;
@@ -21,6 +24,14 @@ public final class Layouts {
   public static Members getRootMembers(ClusterLayout layout) {
     return new Members(
         layout.getVotersList(), subtract(listNodeIds(layout), layout.getVotersList()));
+  }
+
+  /** Returns the members of a shard when its last move ended. */
+  public static CommittedMembers getShardMembers(Placement placement) {
+    EntryPosition position = placement.getReplicasPosition();
+    return new CommittedMembers(
+        new Members(placement.getReplicasList(), List.of()),
+        new LogPosition(position.getTerm(), position.getIndex()));
   }
 
   /** Returns whether the node was a member once, and can never be one again. */
@@ -56,9 +67,10 @@ public final class Layouts {
   /** Starts or redirects a move, in the layout of {@code generation}. */
   static Placement setTarget(Placement placement, List<Integer> target, long generation) {
     List<Integer> replicas = placement.getReplicasList();
-    return Placement.newBuilder()
-        .addAllReplicas(replicas)
+    return placement.toBuilder()
+        .clearTarget()
         .addAllTarget(target)
+        .clearAbandoned()
         .addAllAbandoned(subtract(subtract(listHosts(placement), replicas), target))
         .setGeneration(generation)
         .build();

@@ -75,7 +75,12 @@ final class ShardPlanner {
     }
     List<Integer> target = placement.getTargetList();
     if (report.reachedGeneration() >= placement.getGeneration()) {
-      setPlacement(shard, Placement.newBuilder().addAllReplicas(target).build());
+      setPlacement(
+          shard,
+          Placement.newBuilder()
+              .addAllReplicas(target)
+              .setReplicasPosition(report.reachedPosition())
+              .build());
       return;
     }
     for (int nodeId : Layouts.subtract(target, report.voters())) {
@@ -134,7 +139,12 @@ final class ShardPlanner {
         .ifPresent(
             id -> {
               Collections.swap(replicas, 0, replicas.indexOf(id));
-              setPlacement(shard, Placement.newBuilder().addAllReplicas(replicas).build());
+              setPlacement(
+                  shard,
+                  placements.get(shard).toBuilder()
+                      .clearReplicas()
+                      .addAllReplicas(replicas)
+                      .build());
             });
   }
 

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
@@ -109,7 +110,12 @@ public final class RootReplica implements StateMachine {
     group =
         environment
             .getConsensusFactory()
-            .openGroup(LeaderDirectory.ROOT_GROUP, members, layout.getVoters(0), this, loop);
+            .openGroup(
+                LeaderDirectory.ROOT_GROUP,
+                CommittedMembers.createFounding(members),
+                layout.getVoters(0),
+                this,
+                loop);
   }
 
   public boolean isOpen() {
@@ -337,8 +343,8 @@ public final class RootReplica implements StateMachine {
   }
 
   @Override
-  public void onMembersChange(Members members) {
-    this.members = members;
+  public void onMembersChange(CommittedMembers committed) {
+    members = committed.members();
   }
 
   @Override

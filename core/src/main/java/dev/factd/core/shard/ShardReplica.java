@@ -1,7 +1,9 @@
 package dev.factd.core.shard;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.EventLoop;
@@ -12,6 +14,7 @@ import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
+import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
 import dev.factd.core.wire.ShardReply;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * may call the others.
  */
 public final class ShardReplica implements StateMachine {
+  /** A target of {@code generation} that the voters equal as of {@code position}. */
+  private record ReachedTarget(long generation, LogPosition position) {}
+
   final int shard;
   final ShardHost host;
   final EventLoop loop;
@@ -40,18 +46,18 @@ public final class ShardReplica implements StateMachine {
   private volatile FactStore store;
   private volatile @Nullable ConsensusGroup group;
   private volatile @Nullable ShardLeader leader;
-  private volatile Members members;
+  private volatile CommittedMembers members;
   private volatile boolean isCaughtUp;
-  private volatile long reachedGeneration;
+  private volatile ReachedTarget reachedTarget = new ReachedTarget(0, LogPosition.EMPTY);
   private long appliedIndex;
 
   public ShardReplica(
-      int shard, List<Integer> replicas, ShardHost host, EventLoop loop, long randomSeed) {
+      int shard, Placement placement, ShardHost host, EventLoop loop, long randomSeed) {
     this.shard = shard;
     this.host = host;
     this.loop = loop;
     this.randomSeed = randomSeed;
-    this.members = new Members(replicas, List.of());
+    this.members = Layouts.getShardMembers(placement);
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
   }
 
@@ -84,8 +90,8 @@ public final class ShardReplica implements StateMachine {
         _ -> {
           Placement placement = placementSupplier.get();
           Members target = new Members(Layouts.getDesiredReplicas(placement), List.of());
-          if (target.equals(members)) {
-            reachedGeneration = placement.getGeneration();
+          if (target.equals(members.members())) {
+            reachedTarget = new ReachedTarget(placement.getGeneration(), members.position());
           } else {
             getGroup().changeMembers(target);
           }
@@ -113,15 +119,20 @@ public final class ShardReplica implements StateMachine {
 
   public @Nullable Leadership getLeadership() {
     ShardLeader current = leader;
+    ReachedTarget reached = reachedTarget;
     return current == null
         ? null
         : Leadership.newBuilder()
             .setGroupId(LeaderDirectory.getGroupId(shard))
             .setTerm(current.term)
-            .addAllVoters(members.voters())
+            .addAllVoters(members.members().voters())
             .setSweptRevision(store.getSweptRevision())
-            .setReachedGeneration(reachedGeneration)
             .setFunctionCount(current.workers.getFunctionCount())
+            .setReachedGeneration(reached.generation)
+            .setReachedPosition(
+                EntryPosition.newBuilder()
+                    .setTerm(reached.position.term())
+                    .setIndex(reached.position.index()))
             .build();
   }
 
@@ -191,7 +202,7 @@ public final class ShardReplica implements StateMachine {
     host.getBarrier()
         .awaitAsLeader(
             new Barrier.LeaderClaim(
-                LeaderDirectory.getGroupId(shard), claimant.term, members.voters()),
+                LeaderDirectory.getGroupId(shard), claimant.term, members.members().voters()),
             () -> executor.execute(confirmed),
             onRefusal);
   }
@@ -259,7 +270,7 @@ public final class ShardReplica implements StateMachine {
   }
 
   @Override
-  public void onMembersChange(Members members) {
+  public void onMembersChange(CommittedMembers members) {
     this.members = members;
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LayoutPlannerTest {
+  private static final EntryPosition POSITION =
+      EntryPosition.newBuilder().setTerm(2).setIndex(7).build();
+
   private int moveCount;
 
   @Test
@@ -74,6 +78,13 @@ class LayoutPlannerTest {
     ClusterLayout afterLateReport =
         planWithReport(redirected, Map.of(), List.of(0, 1, 3), moving.getGeneration());
     assertThat(afterLateReport.getShards(0)).isEqualTo(redirected.getShards(0));
+
+    Placement moved =
+        planWithReport(redirected, Map.of(), List.of(0, 1, 4), redirected.getGeneration())
+            .getShards(0);
+    assertThat(moved.getReplicasList()).containsExactly(0, 1, 4);
+    assertThat(Layouts.setTarget(moved, List.of(0, 1, 3), 9).getReplicasPosition())
+        .isEqualTo(POSITION);
   }
 
   @Test
@@ -166,7 +177,7 @@ class LayoutPlannerTest {
             new ClusterObservation(
                 converged.nodeHealth(),
                 converged.rootVoters(),
-                Map.of(0, new ShardReport(voters, generation))))
+                Map.of(0, new ShardReport(voters, generation, POSITION))))
         .orElse(layout);
   }
 

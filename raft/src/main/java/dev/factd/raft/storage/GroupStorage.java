@@ -1,8 +1,8 @@
 package dev.factd.raft.storage;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.raft.rpc.Peers;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package dev.factd.server.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.node.Genesis;
 import dev.factd.core.placement.Layouts;

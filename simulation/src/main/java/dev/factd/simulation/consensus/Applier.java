@@ -4,9 +4,10 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import com.google.protobuf.ByteString;
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.api.EventLoop;
 import dev.factd.simulation.runtime.Scheduler;
@@ -126,11 +127,12 @@ final class Applier {
 
   private void reportMembers(Members next) {
     members = next;
+    CommittedMembers committed = new CommittedMembers(next, position);
     unreportedMembersCount++;
     queueCall(
         () -> {
           unreportedMembersCount--;
-          stateMachine.onMembersChange(next);
+          stateMachine.onMembersChange(committed);
         });
   }
 

@@ -1,7 +1,7 @@
 package dev.factd.simulation.consensus;
 
 import com.google.protobuf.ByteString;
-import dev.factd.consensus.rejoin.LogPosition;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,9 +3,10 @@ package dev.factd.simulation.consensus;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import com.google.protobuf.ByteString;
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.consensus.rejoin.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -66,7 +67,7 @@ public final class Replica implements ConsensusGroup {
       SimulatedConsensus consensus,
       int nodeId,
       int groupId,
-      Members knownMembers,
+      CommittedMembers knownMembers,
       RaftLog log,
       EventLoop loop,
       Applier applier) {
@@ -260,6 +261,9 @@ public final class Replica implements ConsensusGroup {
       log.votedFor = candidateId;
       resetElectionDeadline();
       sendMessage(candidateId, peer -> peer.handleVote(nodeId, term));
+    } else {
+      long currentTerm = log.term;
+      sendMessage(candidateId, peer -> peer.adoptTerm(currentTerm));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.factd.simulation.consensus;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
@@ -55,16 +56,17 @@ public final class SimulatedConsensus {
       @Override
       public ConsensusGroup openGroup(
           int groupId,
-          Members knownMembers,
+          CommittedMembers knownMembers,
           int preferredLeader,
           StateMachine stateMachine,
           Executor executor) {
-        groups.putIfAbsent(groupId, new Group(knownMembers, new ArrayList<>(), new HashMap<>()));
+        groups.putIfAbsent(
+            groupId, new Group(knownMembers.members(), new ArrayList<>(), new HashMap<>()));
         RaftLog log =
             getDisk(nodeId)
                 .logs
                 .computeIfAbsent(
-                    groupId, id -> new RaftLog(new Membership(knownMembers, List.of())));
+                    groupId, id -> new RaftLog(new Membership(knownMembers.members(), List.of())));
         SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
         Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
         Replica replica =

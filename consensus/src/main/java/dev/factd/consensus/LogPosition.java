@@ -1,4 +1,4 @@
-package dev.factd.consensus.rejoin;
+package dev.factd.consensus;
 
 /** Identifies a log entry. The order is Raft's order of logs: by term, then by index. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
