@@ -37,6 +37,7 @@ final class PeerTransportTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final List<TestNode> nodes = new ArrayList<>();
+  private final List<Socket> portReservations = new ArrayList<>();
 
   private record Message(int senderId, ByteBuffer payload, boolean isOnBarrierLoop) {}
 
@@ -48,7 +49,7 @@ final class PeerTransportTest {
     final PeerTransport transport;
 
     TestNode(int nodeId) throws IOException {
-      this(nodeId, findFreePort());
+      this(nodeId, reservePort());
     }
 
     TestNode(int nodeId, int port) throws IOException {
@@ -97,8 +98,11 @@ final class PeerTransportTest {
   }
 
   @AfterEach
-  void closeNodes() {
+  void closeNodes() throws IOException {
     List.copyOf(nodes).forEach(TestNode::close);
+    for (Socket socket : portReservations) {
+      socket.close();
+    }
   }
 
   @ParameterizedTest
@@ -173,7 +177,7 @@ final class PeerTransportTest {
     TestNode node = new TestNode(0);
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       ByteBuffer frames = ByteBuffer.allocate(256);
-      byte[] hello = new Hello("other", 0, 1, Lane.BULK, formatAddress(findFreePort())).encode();
+      byte[] hello = new Hello("other", 0, 1, Lane.BULK, formatAddress(reservePort())).encode();
       frames.putInt(hello.length).put((byte) Frame.HELLO_CHANNEL).put(hello);
       frames.putInt(0).put((byte) CHANNEL);
       socket.getOutputStream().write(frames.array(), 0, frames.position());
@@ -285,9 +289,15 @@ final class PeerTransportTest {
     return LOOPBACK.getHostAddress() + ":" + port;
   }
 
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
-      return socket.getLocalPort();
-    }
+  /**
+   * While the socket is bound, the kernel assigns its port to no other socket. It does not listen,
+   * so a node can bind the port too, and connections are refused while none has.
+   */
+  private int reservePort() throws IOException {
+    Socket socket = new Socket();
+    portReservations.add(socket);
+    socket.setReuseAddress(true);
+    socket.bind(null);
+    return socket.getLocalPort();
   }
 }

@@ -6,9 +6,8 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
+import dev.factd.launcher.PortReservation;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -32,7 +31,8 @@ final class PostgresCluster implements AutoCloseable {
   private final PostgresOptions options;
   private final Path directory;
   private final String password = UUID.randomUUID().toString();
-  private final int primaryPort = findFreePort();
+  private final PortReservation ports = PortReservation.reserveAny(1 + STANDBYS.size());
+  private final int primaryPort = ports.getBasePort();
   private final Queue<String> startedServers = new ConcurrentLinkedQueue<>();
 
   PostgresCluster(PostgresOptions options, Path workDirectory) throws IOException {
@@ -86,7 +86,7 @@ final class PostgresCluster implements AutoCloseable {
                 "-c",
                 "fast",
                 "--no-manifest");
-            startServer(standby, findFreePort());
+            startServer(standby, primaryPort + 1 + STANDBYS.indexOf(standby));
           });
     }
     tasks.joinAll();
@@ -145,7 +145,7 @@ final class PostgresCluster implements AutoCloseable {
   /** Stops the servers and deletes their data. Idempotent. */
   @Override
   public synchronized void close() {
-    try {
+    try (ports) {
       for (String server = startedServers.poll(); server != null; server = startedServers.poll()) {
         try {
           runProgram("pg_ctl", "-D", getPath(server), "-m", "immediate", "stop");
@@ -202,11 +202,5 @@ final class PostgresCluster implements AutoCloseable {
 
   private static String readResource(String name) throws IOException {
     return Resources.toString(Resources.getResource(PostgresCluster.class, name), UTF_8);
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }
