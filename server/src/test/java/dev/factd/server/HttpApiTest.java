@@ -175,9 +175,13 @@ final class HttpApiTest {
     "403, Origin, https://example.com",
     "403, Origin, null",
     "403, Sec-Fetch-Site, cross-site",
-    "415, Content-Type, text/plain"
+    "415, Content-Type, text/plain",
+    "415, Content-Encoding, gzip",
+    "400, If-Match, 5",
+    "400, If-None-Match, *"
   })
-  void refusesWhatAWebPageCanSend(int statusCode, String header, String value) throws Exception {
+  void refusesAWriteWithAnUnacceptableHeader(int statusCode, String header, String value)
+      throws Exception {
     String body = "{\"changes\":[{\"put\":{\"key\":\"forged\"}}]}";
     HttpResponse<String> response =
         cluster.sendRequest(

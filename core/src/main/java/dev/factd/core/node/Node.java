@@ -213,7 +213,10 @@ public final class Node implements NodeApi {
           return calls
               .callAfterBarrier(
                   () -> {
-                    Requests.checkLimit("shard", request.getShard(), member.getShardCount() - 1);
+                    Requests.checkLimit(
+                        "shard",
+                        Integer.toUnsignedLong(request.getShard()),
+                        member.getShardCount() - 1);
                     return member.calls.call(
                         request.getShard(), ShardRequest.newBuilder().setScan(request));
                   })

@@ -7,6 +7,7 @@ import dev.factd.core.backup.InconsistentBackupException;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.root.RootBackup;
 import dev.factd.server.runtime.DataDirectory;
+import dev.factd.server.runtime.DurableFiles;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -103,7 +104,7 @@ public final class BackupDirectory {
 
   private static void addFile(Path file, Map<String, Manifest.FileDigest> files)
       throws IOException {
-    DataDirectory.syncFile(file);
+    DurableFiles.syncFile(file);
     files.put(file.getFileName().toString(), Manifest.FileDigest.computeDigest(file));
   }
 

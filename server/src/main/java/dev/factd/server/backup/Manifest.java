@@ -7,11 +7,10 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import dev.factd.server.runtime.DataDirectory;
+import dev.factd.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
 
 /**
@@ -56,12 +55,10 @@ record Manifest(
   }
 
   void writeManifest(Path directory) throws IOException {
-    Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
-    MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
-    DataDirectory.syncFile(temporaryFile);
-    Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    DataDirectory.syncFile(directory);
-    DataDirectory.syncFile(directory.resolve(".."));
+    DurableFiles.replaceFile(
+        directory.resolve(FILE_NAME),
+        MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+    DurableFiles.syncFile(directory.resolve(".."));
   }
 
   /** Throws unless {@code file} is listed, and has the listed size and checksum. */

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.Authorizer;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -40,6 +42,7 @@ final class HttpCall implements AutoCloseable {
     this.exchange = exchange;
     this.grant = grant;
     this.bodyBudget = bodyBudget;
+    checkHeaders(exchange);
     key =
         UrlDecoder.decodePath(
             exchange.getRequestURI().getRawPath().substring(route.path().length()));
@@ -47,6 +50,28 @@ final class HttpCall implements AutoCloseable {
         UrlDecoder.decodeQuery(
             Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""),
             route.parameterNames());
+  }
+
+  /** Ignoring these headers would overwrite a record unconditionally, or store compressed bytes. */
+  private static void checkHeaders(HttpExchange exchange) {
+    if (exchange.getRequestMethod().equals("GET")) {
+      return;
+    }
+    Headers headers = exchange.getRequestHeaders();
+    for (String name : List.of("If-Match", "If-None-Match", "If-Unmodified-Since")) {
+      if (headers.containsKey(name)) {
+        throw HttpException.createInvalidArgument(
+            "the header '%s' is not supported; use the query parameter 'version', or body.conditions of /v1/write"
+                .formatted(name));
+      }
+    }
+    String encoding = headers.getFirst("Content-Encoding");
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+      throw new HttpException(
+          415,
+          "INVALID_ARGUMENT",
+          "the header 'Content-Encoding: %s' is not supported".formatted(encoding));
+    }
   }
 
   HttpExchange getExchange() {

@@ -1,5 +1,6 @@
 package dev.factd.server.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,7 +10,6 @@ import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Properties;
@@ -22,11 +22,11 @@ public final class DataDirectory implements Closeable {
   public static final int FORMAT_VERSION = 1;
 
   private static final String IDENTITY_FILE = "node.properties";
-  private static final String TEMPORARY_IDENTITY_FILE = IDENTITY_FILE + ".tmp";
+
   private static final String SECURED_FILE = "secured";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
-      Set.of(LOCK_FILE, TEMPORARY_IDENTITY_FILE, "lost+found");
+      Set.of(LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -62,7 +62,7 @@ public final class DataDirectory implements Closeable {
   /** Records that the data in {@code path} has been served only with TLS and tokens. */
   public static void markSecured(Path path) throws IOException {
     Files.write(path.resolve(SECURED_FILE), new byte[0]);
-    syncFile(path);
+    DurableFiles.syncFile(path);
   }
 
   /** Keeps a forgotten option from opening secured data to every local user. */
@@ -128,15 +128,11 @@ public final class DataDirectory implements Closeable {
 
   /** No node starts on a directory that has other files but no identity. */
   public static void writeIdentity(Path path, int nodeId, String clusterId) throws IOException {
-    Path temporaryFile = path.resolve(TEMPORARY_IDENTITY_FILE);
-    Files.write(
-        temporaryFile,
-        List.of(
-            "format-version=" + FORMAT_VERSION, "cluster-id=" + clusterId, "node-id=" + nodeId));
-    syncFile(temporaryFile);
-    Files.move(temporaryFile, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
-    syncFile(path);
-    syncFile(path.resolve(".."));
+    String text =
+        "format-version=%s\ncluster-id=%s\nnode-id=%s\n"
+            .formatted(FORMAT_VERSION, clusterId, nodeId);
+    DurableFiles.replaceFile(path.resolve(IDENTITY_FILE), text.getBytes(UTF_8));
+    DurableFiles.syncFile(path.resolve(".."));
   }
 
   private void checkProperty(Properties identity, String name, Object expected) throws IOException {
@@ -151,12 +147,6 @@ public final class DataDirectory implements Closeable {
   private static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
-    }
-  }
-
-  public static void syncFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
     }
   }
 

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -62,11 +61,7 @@ public final class LayoutFile {
 
   /** Blocks until the layout is durable. */
   public void writeLayout(ClusterLayout layout) throws IOException {
-    Path temporaryFile = file.resolveSibling("layout.tmp");
-    Files.write(temporaryFile, appendChecksum(layout.toByteArray()));
-    DataDirectory.syncFile(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    DataDirectory.syncFile(file.resolveSibling("."));
+    DurableFiles.replaceFile(file, appendChecksum(layout.toByteArray()));
   }
 
   private static ClusterLayout readLayout(Path file) throws IOException {

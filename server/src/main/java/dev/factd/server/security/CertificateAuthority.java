@@ -77,10 +77,21 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey key) {
     return Pem.formatCertificate(issued) + Pem.formatPrivateKey(keys.getPrivate());
   }
 
+  /** Accepts an IP address, with or without brackets, and a DNS name, which may start with "*.". */
+  static boolean isValidHost(String host) {
+    return InetAddresses.isInetAddress(removeBrackets(host))
+        || host.matches("(\\*\\.)?[\\w.-]{1,253}");
+  }
+
   private static GeneralName toGeneralName(String host) {
-    return InetAddresses.isUriInetAddress(host)
-        ? new GeneralName(GeneralName.iPAddress, InetAddresses.forUriString(host).getHostAddress())
+    String address = removeBrackets(host);
+    return InetAddresses.isInetAddress(address)
+        ? new GeneralName(GeneralName.iPAddress, InetAddresses.forString(address).getHostAddress())
         : new GeneralName(GeneralName.dNSName, host);
+  }
+
+  private static String removeBrackets(String host) {
+    return host.replaceFirst("^\\[(.*)]$", "$1");
   }
 
   private static X509v3CertificateBuilder createBuilder(

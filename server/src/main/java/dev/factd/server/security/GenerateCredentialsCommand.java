@@ -1,22 +1,27 @@
 package dev.factd.server.security;
 
+import static dev.factd.server.runtime.DurableFiles.PRIVATE_MODE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.server.config.NodeInfoConverter;
+import dev.factd.server.runtime.DataDirectory;
+import dev.factd.server.runtime.DurableFiles;
 import dev.factd.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -38,7 +43,7 @@ import picocli.CommandLine.Spec;
 public final class GenerateCredentialsCommand implements Callable<Integer> {
   private static final String CA_KEY_FILE = "ca.key";
   private static final String PUBLIC_MODE = "rw-r--r--";
-  private static final String SECRET_MODE = "rw-------";
+
   private static final int TOKEN_BYTES = 32;
 
   @Spec private CommandSpec spec;
@@ -78,6 +83,18 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--validity-days must be at least 1, but is " + validityDays);
     }
+    for (String host : extraHosts) {
+      if (!CertificateAuthority.isValidHost(host)) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--extra-hosts has '%s', which is not an ASCII host name or an IP address"
+                .formatted(host));
+      }
+    }
+    if (nodes.isEmpty() && !extraHosts.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "--extra-hosts requires --nodes, whose certificates get the names");
+    }
     if (nodes.isEmpty() && !Files.exists(directory.resolve(NodeCredentials.CA_FILE))) {
       throw new ParameterException(
           spec.commandLine(), "--nodes is required, because " + directory + " has no credentials");
@@ -92,7 +109,7 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
   }
 
   private void generateCredentials() throws IOException, GeneralSecurityException {
-    createPrivateDirectory(directory);
+    createMissingDirectory(directory);
     if (!nodes.isEmpty()) {
       CertificateAuthority authority = loadOrCreateAuthority();
       for (NodeInfo node : nodes) {
@@ -105,7 +122,8 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
     for (Path nodeDirectory : listFiles("node-*")) {
       if (Files.exists(nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE))) {
         writeFile(nodeDirectory.resolve(NodeCredentials.CA_FILE), trustedCertificates, PUBLIC_MODE);
-        writeFile(nodeDirectory.resolve(NodeCredentials.TOKEN_HASH_FILE), tokenHashes, SECRET_MODE);
+        writeFile(
+            nodeDirectory.resolve(NodeCredentials.TOKEN_HASH_FILE), tokenHashes, PRIVATE_MODE);
       }
     }
   }
@@ -120,7 +138,7 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
           Pem.parsePrivateKey(Files.readString(keyFile)));
     }
     CertificateAuthority authority = CertificateAuthority.create();
-    writeFile(keyFile, Pem.formatPrivateKey(authority.key()), SECRET_MODE);
+    writeFile(keyFile, Pem.formatPrivateKey(authority.key()), PRIVATE_MODE);
     writeFile(certificateFile, Pem.formatCertificate(authority.certificate()), PUBLIC_MODE);
     return authority;
   }
@@ -132,11 +150,11 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
     hosts.addAll(extraHosts);
     hosts.addAll(List.of("localhost", "127.0.0.1"));
     Path nodeDirectory = directory.resolve("node-" + node.getId());
-    createPrivateDirectory(nodeDirectory);
+    createMissingDirectory(nodeDirectory);
     writeFile(
         nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE),
         authority.issueNodeIdentity(node.getId(), hosts, Duration.ofDays(validityDays)),
-        SECRET_MODE);
+        PRIVATE_MODE);
   }
 
   private void createMissingTokens() throws IOException {
@@ -148,7 +166,7 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
         writeFile(
             file,
             "factd_" + BaseEncoding.base64Url().omitPadding().encode(secret) + "\n",
-            SECRET_MODE);
+            PRIVATE_MODE);
       }
     }
   }
@@ -156,6 +174,7 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
   /** A file named {@code ROLE.token} or {@code ROLE-LABEL.token} holds a token of that role. */
   private String hashTokens() throws IOException {
     StringBuilder text = new StringBuilder();
+    Map<String, Path> filesByToken = new HashMap<>();
     for (Path file : listFiles("*.token")) {
       Optional<Role> role =
           Role.findByName(
@@ -166,6 +185,12 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
       }
       if (!token.matches("\\p{Graph}{32,}")) {
         throw new IOException(file + " must hold one token of at least 32 ASCII characters");
+      }
+      // A node gives a token one role, so a copy would change the role of the original.
+      Path original = filesByToken.put(token, file);
+      if (original != null) {
+        throw new IOException(
+            original + " and " + file + " hold the same token; each needs its own");
       }
       text.append(TokenTable.formatLine(role.get(), token));
     }
@@ -180,22 +205,19 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
     return files.stream().sorted().toList();
   }
 
-  private static void createPrivateDirectory(Path path) throws IOException {
+  /** An existing directory keeps its mode. */
+  private static void createMissingDirectory(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
-      Files.createDirectories(path);
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+      DataDirectory.createPrivateDirectory(path);
     }
   }
 
-  /** The replacement is atomic, since a node may be reading. A temporary file has mode 600. */
+  /** The replacement is atomic, since a node may be reading. */
   private void writeFile(Path file, String text, String mode) throws IOException {
     if (Files.exists(file) && Files.readString(file).equals(text)) {
       return;
     }
-    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
-    Files.writeString(temporaryFile, text);
-    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(mode));
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replaceFile(file, text.getBytes(UTF_8), mode);
     spec.commandLine().getOut().println("Wrote " + file);
   }
 }

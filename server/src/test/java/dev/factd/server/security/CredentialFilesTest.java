@@ -3,6 +3,7 @@ package dev.factd.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -12,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.bouncycastle.asn1.x509.GeneralName;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +68,29 @@ final class CredentialFilesTest {
                 .getSubjectAlternativeNames())
         .extracting(name -> name.getLast().toString())
         .containsExactly("0:0:0:0:0:0:0:1", "localhost", "127.0.0.1");
+  }
+
+  @Test
+  void acceptsOnlyHostNamesAndAddressesAsExtraHosts() throws Exception {
+    assertThat(runCommand("1=localhost:1:2", "--extra-hosts=fd00::1,*.example")).isZero();
+    assertThat(
+            Pem.parseCertificates(readFile("node-1/node.pem"))
+                .getFirst()
+                .getSubjectAlternativeNames())
+        .contains(
+            List.of(GeneralName.iPAddress, "fd00:0:0:0:0:0:0:1"),
+            List.of(GeneralName.dNSName, "*.example"));
+    assertThat(runCommand("1=localhost:1:2", "--extra-hosts=proxy.example:443")).isEqualTo(2);
+    assertThat(output.toString()).contains("'proxy.example:443', which is not");
+  }
+
+  @Test
+  void refusesACopiedToken() throws IOException {
+    String previous = readFile("node-0/token-hashes");
+    Files.copy(directory.resolve("reader.token"), directory.resolve("writer-copy.token"));
+    assertThat(runCommand("1=localhost:1:2")).isEqualTo(1);
+    assertThat(output.toString()).contains("writer-copy.token hold the same token");
+    assertThat(readFile("node-0/token-hashes")).isEqualTo(previous);
   }
 
   @Test
@@ -126,11 +151,15 @@ final class CredentialFilesTest {
     return Files.readString(directory.resolve(name));
   }
 
-  private int runCommand(String nodes) {
+  private int runCommand(String nodes, String... options) {
     PrintWriter writer = new PrintWriter(output, true);
     return new CommandLine(new GenerateCredentialsCommand())
         .setOut(writer)
         .setErr(writer)
-        .execute("--directory", directory.toString(), "--nodes", nodes);
+        .execute(
+            ObjectArrays.concat(
+                new String[] {"--directory", directory.toString(), "--nodes", nodes},
+                options,
+                String.class));
   }
 }

@@ -1,0 +1,47 @@
+package dev.factd.server.runtime;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Replaces files so that a reader, or a start after a power loss, finds the old or the new one. */
+public final class DurableFiles {
+  public static final String PRIVATE_MODE = "rw-------";
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private DurableFiles() {}
+
+  /** The new file has {@link #PRIVATE_MODE}. */
+  public static void replaceFile(Path file, byte[] contents) throws IOException {
+    replaceFile(file, contents, PRIVATE_MODE);
+  }
+
+  /** {@code mode} has the form of {@link #PRIVATE_MODE}. One caller at a time replaces a file. */
+  public static void replaceFile(Path file, byte[] contents, String mode) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+    Files.deleteIfExists(temporaryFile);
+    Files.createFile(
+        temporaryFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(PRIVATE_MODE)));
+    Files.write(temporaryFile, contents);
+    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(mode));
+    renameFile(temporaryFile, file);
+  }
+
+  /** Syncs {@code source}, renames it to {@code target} in the same directory, and syncs that. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    syncFile(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncFile(target.resolveSibling("."));
+  }
+
+  /** {@code file} may be a directory. */
+  public static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+}
