@@ -29,6 +29,7 @@ class MainTest {
           get a --token-file absent.token         | absent.token: no such file
           get a --token-file .                    | FACTD_TOKEN_FILE must name a file
           get \uFFFD                              | not valid text
+          cluster start --nodes 100 --base-port 0 | must be from 1 to 99
           import --dry-run absent.csv             | absent.csv: no such file
           import --dry-run prices.xlsx            | --format csv
           """)

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final String MAIN_CLASS = "dev.factd.cli.Main";
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final PortBlock ports;
   private final Builder builder;
@@ -56,9 +54,18 @@ public final class LocalCluster implements AutoCloseable {
    * PortReservation} unless the cluster starts at once.
    */
   public static int findFreeBasePort(int nodeCount) throws IOException {
-    try (PortBlock ports = PortBlock.reserveAny(nodeCount)) {
+    try (PortBlock ports = PortBlock.reserveAny(checkNodeCount(nodeCount))) {
       return ports.getClientPort(0);
     }
+  }
+
+  private static int checkNodeCount(int nodeCount) {
+    checkArgument(
+        nodeCount >= 1 && nodeCount <= PortBlock.MAX_NODE_COUNT,
+        "The node count must be from 1 to %s, but is %s",
+        PortBlock.MAX_NODE_COUNT,
+        nodeCount);
+    return nodeCount;
   }
 
   /** Returns the value of the server's --nodes flag. */
@@ -91,12 +98,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Builder setNodeCount(int value) {
-      checkArgument(
-          value >= 1 && value <= PortBlock.MAX_NODE_COUNT,
-          "The node count must be from 1 to %s, but is %s",
-          PortBlock.MAX_NODE_COUNT,
-          value);
-      nodeCount = value;
+      nodeCount = checkNodeCount(value);
       return this;
     }
 
@@ -151,6 +153,19 @@ public final class LocalCluster implements AutoCloseable {
         }
         return cluster;
       } catch (IOException e) {
+        cluster.close();
+        throw e;
+      }
+    }
+
+    /** Starts the processes, and kills them unless all are ready within {@code timeout}. */
+    public LocalCluster startAndWait(Duration timeout)
+        throws IOException, InterruptedException, TimeoutException {
+      LocalCluster cluster = start();
+      try {
+        cluster.waitUntilReady(timeout);
+        return cluster;
+      } catch (IOException | InterruptedException | TimeoutException e) {
         cluster.close();
         throw e;
       }
@@ -241,31 +256,33 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void waitUntilReady(List<LocalNode> expectedNodes, Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    waitForStatuses(expectedNodes, LocalCluster::isReady, timeout);
+    StatusPolling.waitForStatuses(() -> expectedNodes, LocalCluster::isReady, timeout);
+  }
+
+  /** Like {@link #waitUntilReady}, but marks a node that exits with status 0 as removed. */
+  public void waitUntilReadyOrRemoved(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    StatusPolling.waitForStatuses(this::updateMemberNodes, LocalCluster::isReady, timeout);
+    if (getMemberNodes().isEmpty()) {
+      throw new IOException(
+          "Every node in " + builder.directory + " has been removed from its cluster");
+    }
+  }
+
+  private List<LocalNode> updateMemberNodes() {
+    nodes.stream()
+        .filter(node -> !node.isAlive() && node.getProcess().getExitCode() == 0)
+        .forEach(LocalNode::markRemoved);
+    return getMemberNodes();
   }
 
   /** Waits until every node is ready, and no replica move or leadership transfer is due. */
   public void waitUntilBalanced(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    waitForStatuses(
-        getMemberNodes(), status -> isReady(status) && isBalanced(status.getTopology()), timeout);
-  }
-
-  private static void waitForStatuses(
-      List<LocalNode> expectedNodes, Predicate<NodeStatus> condition, Duration timeout)
-      throws IOException, InterruptedException, TimeoutException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (LocalNode node : expectedNodes) {
-      while (node.fetchStatus().filter(condition).isEmpty()) {
-        checkAlive(expectedNodes);
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new TimeoutException(
-              "Node %s is not ready after %s s. %s"
-                  .formatted(node.getId(), timeout.toSeconds(), describeLog(node)));
-        }
-        Thread.sleep(POLL_INTERVAL);
-      }
-    }
+    StatusPolling.waitForStatuses(
+        this::getMemberNodes,
+        status -> isReady(status) && isBalanced(status.getTopology()),
+        timeout);
   }
 
   /** Returns the answering node that leads the root group in the highest term, if any. */
@@ -285,7 +302,7 @@ public final class LocalCluster implements AutoCloseable {
       if (leader.isPresent()) {
         return leader.get();
       }
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(StatusPolling.POLL_INTERVAL);
     } while (System.nanoTime() - deadlineNanos < 0);
     throw new TimeoutException("No root leader after " + timeout.toSeconds() + " s");
   }
@@ -310,11 +327,16 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Ends the reservation of the ports, and leaves the nodes running. */
+  public void releasePorts() throws IOException {
+    ports.close();
+  }
+
   /** Kills every node. The files stay. */
   @Override
   public void close() throws IOException {
     nodes.forEach(LocalNode::kill);
-    ports.close();
+    releasePorts();
   }
 
   private List<Integer> getOtherNodeIds(Collection<Integer> nodeIds) {
@@ -332,19 +354,5 @@ public final class LocalCluster implements AutoCloseable {
     return !topology.getIsRebalancing()
         && topology.getShardsList().stream()
             .allMatch(shard -> shard.hasLeader() && shard.getLeader() == shard.getReplicas(0));
-  }
-
-  private static void checkAlive(List<LocalNode> expectedNodes) throws IOException {
-    for (LocalNode node : expectedNodes) {
-      if (!node.isAlive()) {
-        throw new IOException(
-            "Node %s exited with status %s. %s"
-                .formatted(node.getId(), node.getProcess().getExitCode(), describeLog(node)));
-      }
-    }
-  }
-
-  private static String describeLog(LocalNode node) {
-    return "The end of " + node.getLogFile() + ":\n" + node.getProcess().readLogTail();
   }
 }

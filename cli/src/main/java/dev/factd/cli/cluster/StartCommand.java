@@ -60,16 +60,16 @@ final class StartCommand extends OutputCommand {
     Optional<ClusterSettings> stored = directory.readSettings();
     ClusterSettings settings = stored.isPresent() ? checkRestart(stored.get()) : createSettings();
     LocalCluster cluster = startCluster(settings);
-    Map<String, String> environment = createEnvironment(cluster, settings);
+
     try {
       directory.writeSettings(settings);
-      directory.writeEnvironment(environment);
+      directory.writeEnvironment(createEnvironment(cluster, settings));
       for (LocalNode node : cluster.getNodes()) {
         directory.writePidFile(node);
       }
       if (stored.isPresent()) {
         // Running workers may postpone leadership transfers indefinitely.
-        cluster.waitUntilReady(READY_TIMEOUT);
+        cluster.waitUntilReadyOrRemoved(READY_TIMEOUT);
       } else {
         // During a transfer, a following 'factd status' would report a shard without a leader.
         cluster.waitUntilBalanced(READY_TIMEOUT);
@@ -78,6 +78,11 @@ final class StartCommand extends OutputCommand {
       cluster.close();
       throw e;
     }
+    cluster.releasePorts();
+    // Only now are the removed nodes known.
+    Map<String, String> environment = createEnvironment(cluster, settings);
+    directory.writeEnvironment(environment);
+    List<String> endpoints = listEndpoints(cluster);
     printResult(
         """
         Started %s nodes, with data and logs in %s.
@@ -86,15 +91,15 @@ final class StartCommand extends OutputCommand {
           %s
         To point factd commands and workers at them: source %s"""
             .formatted(
-                settings.nodeCount(),
+                endpoints.size(),
                 directory.getPath(),
-                String.join(",", cluster.getEndpoints()),
+                String.join(",", endpoints),
                 environment.get("FACTD_HTTP_URL"),
                 settings.isSecure()
                     ? "TLS and tokens are required."
                     : "No TLS or tokens: every local user has access. --secure requires them.",
                 directory.getEnvironmentFile()),
-        () -> Map.of("endpoints", cluster.getEndpoints(), "environment", environment));
+        () -> Map.of("endpoints", endpoints, "environment", environment));
     return ExitStatus.OK;
   }
 
@@ -162,13 +167,18 @@ final class StartCommand extends OutputCommand {
 
   private Map<String, String> createEnvironment(LocalCluster cluster, ClusterSettings settings) {
     Map<String, String> environment = new LinkedHashMap<>();
-    environment.put("FACTD_ENDPOINTS", String.join(",", cluster.getEndpoints()));
+    environment.put("FACTD_ENDPOINTS", String.join(",", listEndpoints(cluster)));
     environment.put(
         "FACTD_HTTP_URL",
-        (settings.isSecure() ? "https://" : "http://") + cluster.getNode(0).getHttpEndpoint());
+        (settings.isSecure() ? "https://" : "http://")
+            + cluster.getMemberNodes().getFirst().getHttpEndpoint());
     environment.put("FACTD_CA_FILE", getCredentialPath(settings, "ca.pem"));
     environment.put("FACTD_TOKEN_FILE", getCredentialPath(settings, "admin.token"));
     return environment;
+  }
+
+  private static List<String> listEndpoints(LocalCluster cluster) {
+    return cluster.getMemberNodes().stream().map(LocalNode::getEndpoint).toList();
   }
 
   private String getCredentialPath(ClusterSettings settings, String fileName) {

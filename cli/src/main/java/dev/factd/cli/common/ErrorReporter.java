@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -62,6 +63,8 @@ public final class ErrorReporter
       case IllegalArgumentException _ -> CommandException.invalidInput(message);
       case NoSuchFileException _ ->
           CommandException.invalidInput(message + ": no such file or directory");
+      case FileAlreadyExistsException _ ->
+          new CommandException(ExitStatus.FAILURE, message + ": a file with this name exists");
       case AccessDeniedException _ ->
           new CommandException(ExitStatus.FAILURE, message + ": permission denied");
       case IOException _, TimeoutException _ -> new CommandException(ExitStatus.FAILURE, message);

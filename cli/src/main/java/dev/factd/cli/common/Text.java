@@ -6,10 +6,13 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Formats output for a terminal. Stored text never reaches it as control characters. */
 public final class Text {
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
   private Text() {}
 
   public static String formatBytes(ByteString bytes) {
@@ -20,7 +23,13 @@ public final class Text {
 
   /** Returns the text itself, or a JSON string if the text has a control character. */
   public static String escapeControls(String text) {
-    return text.chars().anyMatch(Character::isISOControl) ? ProtoJson.format(text) : text;
+    if (!CONTROL.matcher(text).find()) {
+      return text;
+    }
+    // JSON leaves U+007F to U+009F unescaped.
+    return CONTROL
+        .matcher(ProtoJson.format(text))
+        .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
   }
 
   public static String formatCount(long count) {

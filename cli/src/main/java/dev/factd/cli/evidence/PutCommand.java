@@ -54,6 +54,9 @@ public final class PutCommand extends WriteCommand {
   }
 
   private static ByteString readValue(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw CommandException.invalidInput("--value-file must name a file, got '" + file + "'");
+    }
     try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
       byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
       if (value.length > Limits.MAX_VALUE_BYTES) {

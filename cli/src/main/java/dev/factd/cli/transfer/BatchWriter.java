@@ -2,6 +2,7 @@ package dev.factd.cli.transfer;
 
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.Text;
 import dev.factd.cli.transfer.ImportRecord.DefinitionRow;
 import dev.factd.cli.transfer.ImportRecord.EvidenceRow;
 import dev.factd.client.FactdClient;
@@ -93,7 +94,7 @@ final class BatchWriter {
         throw new CommandException(
             ExitStatus.CONFLICT,
             "line %s: %s has another function or other parameters. --redefine replaces them."
-                .formatted(row.lineNumber(), row.getKey()));
+                .formatted(row.lineNumber(), Text.escapeControls(row.getKey())));
       }
       changes.add(Change.newBuilder().setRedefineFact(row.definition()).build());
     }

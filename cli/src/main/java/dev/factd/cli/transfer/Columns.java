@@ -29,8 +29,9 @@ final class Columns {
           FUNCTION + BASE64_SUFFIX,
           PARAMETERS + BASE64_SUFFIX);
 
+  // In concatenated files, a byte order mark precedes each header.
   private static final CharMatcher WORD_SEPARATOR =
-      CharMatcher.whitespace().or(CharMatcher.anyOf("-_"));
+      CharMatcher.whitespace().or(CharMatcher.anyOf("-_\uFEFF"));
 
   private Columns() {}
 

@@ -1,12 +1,13 @@
 package dev.factd.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
+import dev.factd.server.runtime.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -17,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,7 +48,7 @@ public final class ExportCommand extends ClientCommand {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|jsonl",
+      paramLabel = "csv|tsv|jsonl",
       description = "Default: from the extension of --output, or jsonl.")
   private @Nullable FileFormat requestedFormat;
 
@@ -74,13 +77,14 @@ public final class ExportCommand extends ClientCommand {
     }
     Path partialFile =
         Files.createTempFile(
-            target.toAbsolutePath().getParent(), target.getFileName() + ".", ".partial");
-    try {
+            Objects.requireNonNull(target.toAbsolutePath().getParent()).toRealPath(),
+            target.getFileName() + ".",
+            ".partial");
+    try (ShutdownAction _ =
+        new ShutdownAction(() -> FileUtils.deleteQuietly(partialFile.toFile()))) {
       long recordCount = writeFile(client, partialFile);
-      Files.move(partialFile, target, ATOMIC_MOVE);
+      DurableFiles.renameFile(partialFile, target);
       return recordCount;
-    } finally {
-      Files.deleteIfExists(partialFile);
     }
   }
 

@@ -61,7 +61,7 @@ final class InputFile {
     try (TextInput input = TextInput.open(file, options.charset)) {
       RowReader rows =
           switch (format) {
-            case CSV -> CsvRowReader.open(input, parser::isHeader);
+            case CSV, TSV -> CsvRowReader.open(input, parser::isHeader);
             case JSONL -> new JsonRowReader(input);
           };
       while (errors.size() < MAX_REPORTED_ERROR_COUNT) {

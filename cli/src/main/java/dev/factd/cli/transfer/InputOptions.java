@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 final class InputOptions {
   @Option(
       names = "--format",
-      paramLabel = "csv|jsonl",
+      paramLabel = "csv|tsv|jsonl",
       description = "Default: from the file name's extension.")
   @Nullable FileFormat format;
 

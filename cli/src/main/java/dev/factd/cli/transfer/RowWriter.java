@@ -18,13 +18,12 @@ import org.apache.commons.csv.QuoteMode;
 
 /** Writes records so that an import restores their exact bytes. */
 final class RowWriter {
-  private static final CSVFormat CSV_FORMAT =
-      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
   private static final Pattern FORMULA_START = Pattern.compile("\\s*[-=+@]");
   private static final Pattern SIGNED_NUMBER = Pattern.compile("[-+]\\d+([.,]\\d+)?");
 
   private final Writer output;
   private final FileFormat format;
+  private final CSVFormat csvFormat;
   private final List<String> columns;
 
   /** Writes the header, if the format has one. */
@@ -32,8 +31,12 @@ final class RowWriter {
     this.output = output;
     this.format = format;
     this.columns = columns;
-    if (format == FileFormat.CSV) {
-      CSVFormat.RFC4180.printRecord(output, columns.toArray());
+    CSVFormat.Builder builder =
+        CSVFormat.RFC4180.builder().setDelimiter(format == FileFormat.TSV ? '\t' : ',');
+    CSVFormat headerFormat = builder.get();
+    csvFormat = builder.setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+    if (format != FileFormat.JSONL) {
+      headerFormat.printRecord(output, columns.toArray());
     }
   }
 
@@ -56,7 +59,7 @@ final class RowWriter {
   }
 
   private void putBytes(Map<String, Object> row, String column, ByteString bytes) {
-    if (format == FileFormat.CSV && isFormula(bytes.toStringUtf8())) {
+    if (format != FileFormat.JSONL && isFormula(bytes.toStringUtf8())) {
       row.put(
           column + Columns.BASE64_SUFFIX, Base64.getEncoder().encodeToString(bytes.toByteArray()));
     } else {
@@ -66,13 +69,13 @@ final class RowWriter {
 
   private void putHints(Map<String, Object> row, String column, List<String> keys) {
     if (!keys.isEmpty()) {
-      row.put(column, format == FileFormat.CSV ? ProtoJson.format(keys) : keys);
+      row.put(column, format != FileFormat.JSONL ? ProtoJson.format(keys) : keys);
     }
   }
 
   private void writeRow(Map<String, Object> row) throws IOException {
     switch (format) {
-      case CSV -> CSV_FORMAT.printRecord(output, columns.stream().map(row::get).toArray());
+      case CSV, TSV -> csvFormat.printRecord(output, columns.stream().map(row::get).toArray());
       case JSONL -> output.append(ProtoJson.format(row)).append('\n');
     }
   }

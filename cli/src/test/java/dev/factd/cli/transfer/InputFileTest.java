@@ -39,6 +39,7 @@ class InputFileTest {
       strings = {
         "key,value\na,1.10\nb,caf\u00e9\n",
         "\ufeffkey,value\r\na,1.10\r\nb,caf\u00e9",
+        "\ufeffkey,value\na,1.10\n\ufeffkey,value\nb,caf\u00e9\n",
         "key,value\ra,1.10\rb,caf\u00e9\r",
         "sep=;\nKey;VALUE\na;1.10\nb;caf\u00e9\n",
         "value\tkey\n1.10\ta\ncaf\u00e9\tb\n",
@@ -181,8 +182,18 @@ class InputFileTest {
             "key,value,key_base64,value_base64", "\"a\",,,\"PTErMQ==\"", "\"a\",\"-1.5\",,");
   }
 
+  @Test
+  void exportToATsvFileUsesTabs() throws IOException {
+    StringWriter text = new StringWriter();
+    FileFormat format = FileFormat.findByExtension(Path.of("a.tsv")).orElseThrow();
+    new RowWriter(text, format, Columns.EVIDENCE)
+        .writeEvidence(EvidenceRecord.newBuilder().setKey("a").build());
+    assertThat(text.toString().lines())
+        .containsExactly("key\tvalue\tkey_base64\tvalue_base64", "\"a\"\t\"\"\t\t");
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"CSV", "JSONL"})
   void mutatedInputIsReadOrRejectedWithALineNumber(FileFormat format) throws IOException {
     String sample =
         format == FileFormat.CSV

@@ -30,14 +30,7 @@ final class Backups {
   }
 
   static LocalCluster startCluster(LocalCluster.Builder builder) throws Exception {
-    LocalCluster cluster = builder.start();
-    try {
-      cluster.waitUntilReady(TIMEOUT);
-      return cluster;
-    } catch (Exception e) {
-      cluster.close();
-      throw e;
-    }
+    return builder.startAndWait(TIMEOUT);
   }
 
   static JsonNode createBackup(LocalCluster cluster, Path backup) throws IOException {

@@ -79,9 +79,28 @@ class CommandsTest {
   void neverPrintsControlCharactersOrBinaryValuesAsText() throws IOException {
     runOk("put c/escape \u001b[2J");
     assertThat(runOk("get c/escape").output()).endsWith("\"\\u001B[2J\"\n");
+    runOk("put c/escape \u009b2J");
+    assertThat(runOk("get c/escape").output()).endsWith("\"\\u009B2J\"\n");
     runOk("put c/binary --value-file " + Files.write(directory.resolve("value"), new byte[] {-1}));
     assertThat(runOk("get c/binary --json").parseJson().get("value_base64").asText())
         .isEqualTo("/w==");
+  }
+
+  @Test
+  void namesTheFileThatCannotBeUsed() throws IOException {
+    assertThat(
+            run("put a --value-file " + directory).assertStatus(ExitStatus.INVALID_INPUT).error())
+        .contains("--value-file must name a file");
+    assertThat(
+            run("export evidence --output " + directory.resolve("absent/a.csv"))
+                .assertStatus(ExitStatus.INVALID_INPUT)
+                .error())
+        .contains("absent: no such file or directory");
+    Path file = Files.createFile(directory.resolve("regular"));
+    assertThat(
+            CommandResult.runFactd("cluster", "start", "--base-port=0", "--directory=" + file)
+                .error())
+        .contains("regular: a file with this name exists");
   }
 
   @Test

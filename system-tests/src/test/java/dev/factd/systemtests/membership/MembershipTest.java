@@ -114,19 +114,11 @@ class MembershipTest {
 
   /** Waits for every founder: one that is still recovering is no part of a later majority. */
   private LocalCluster startCluster(int nodeCount, String... serverArguments) throws Exception {
-    LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .setNodeCount(nodeCount)
-            .addServerArguments("--shards", "4")
-            .addServerArguments(serverArguments)
-            .start();
-    try {
-      cluster.waitUntilReady(TIMEOUT);
-      return cluster;
-    } catch (Exception e) {
-      cluster.close();
-      throw e;
-    }
+    return LocalCluster.builder(directory)
+        .setNodeCount(nodeCount)
+        .addServerArguments("--shards", "4")
+        .addServerArguments(serverArguments)
+        .startAndWait(TIMEOUT);
   }
 
   private static void waitUntilBalanced(FactdClient client, Predicate<Topology> condition) {
