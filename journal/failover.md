@@ -52,3 +52,14 @@ Three alternating runs each, on 32 vCPUs that ran nothing else. The figures are 
 
 The remaining gaps are those of the kill itself. Not built: staying with the other node for good would leave the restarted one idle, and a
 fixed delay would only postpone the burst, because the lookup path is compiled by lookups alone.
+
+## A restart that waited for a timeout
+
+In those runs, all 18 restarted nodes were ready 4.5 to 5.0 s after the kill, although they served lookups after about 2 s. So steady a time
+suggested a timer. A trace of each replica's state showed eight shards caught up 0.7 s after they opened, and the ninth after 3.1 s. A node
+connects to its peers before it opens its groups, and dropped the Raft messages that arrived in between. If the last one dropped was a leader's
+probe, no later heartbeat failed with it, and the leader sent the next probe after the timeout of 3 s. That shard could survive no second fault meanwhile.
+
+The node now refuses entries and probes for a group that is not open, so the leader repeats them at its heartbeat interval. On 8 cores, with the others
+busy, `rejoin_ms` of eight kills each on the smoke graph fell from 4.1-8.0 s to 3.2-4.4 s. A shorter timeout for probes was not tried: they
+queue behind the entries of all groups.

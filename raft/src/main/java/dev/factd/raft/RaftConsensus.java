@@ -1,6 +1,7 @@
 package dev.factd.raft;
 
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.CommittedMembers;
@@ -10,6 +11,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.rpc.Responder;
 import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerListener;
 import dev.factd.transport.PeerTransport;
@@ -164,8 +166,16 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     try {
       Frame frame = Frame.decode(payload);
       RaftGroup group = groups.get(frame.groupId());
-      if (group != null && !ignoredNodeIds.contains(senderId)) {
-        group.onFrame(senderId, frame);
+      if (ignoredNodeIds.contains(senderId)
+          || (group != null && group.deliverFrame(senderId, frame))) {
+        return;
+      }
+      // A restarted node connects before it opens its groups. Without a response, a leader's probe
+      // would delay the replica's catch-up by its whole timeout.
+      if (frame.message() instanceof AppendEntriesRequest) {
+        GroupChannel channel =
+            new GroupChannel(frame.groupId(), context.transport(), Runnable::run);
+        new Responder(channel, senderId, frame.callId()).refuse("the replica is not open");
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("Dropped a Raft message from node {}: {}", senderId, e.getMessage());

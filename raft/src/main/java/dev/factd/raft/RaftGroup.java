@@ -15,7 +15,7 @@ final class RaftGroup implements ConsensusGroup {
   private final GroupDefinition definition;
   private final GroupThread thread;
 
-  /** Null until the files have been verified. Messages that arrive before that are dropped. */
+  /** Null until the files have been verified. */
   private volatile @Nullable Replica replica;
 
   // Guarded by this.
@@ -77,13 +77,16 @@ final class RaftGroup implements ConsensusGroup {
     return thread.isStopped();
   }
 
-  /** Runs on an I/O thread. */
-  void onFrame(int senderId, Frame frame) {
+  /** Returns false, and drops the frame, if the replica is not open. Runs on an I/O thread. */
+  boolean deliverFrame(int senderId, Frame frame) {
     Replica openReplica = replica;
-    if (openReplica != null
-        && !thread.tryRunInline(() -> openReplica.tryHandleWithoutBlocking(senderId, frame))) {
+    if (openReplica == null) {
+      return false;
+    }
+    if (!thread.tryRunInline(() -> openReplica.tryHandleWithoutBlocking(senderId, frame))) {
       thread.execute(() -> openReplica.handleFrame(senderId, frame));
     }
+    return true;
   }
 
   void onPeerDisconnected(int nodeId) {
