@@ -42,4 +42,5 @@ judged, so nothing bounded that wait. It was not reproduced on a cluster. After 
 
 The docs claimed that one key never returns the value of another. Rereading every map that is keyed by a hash found two exceptions, and
 `HashCollisionTest` reproduced both. A watch delivered one fact's record to a reader of the other key, and two function names shared their
-workers. Updates now carry the key, and functions are keyed by name. Neither cost was timed.
+workers. Updates now carry the key, and functions are keyed by name. Neither cost was timed. A restore's `InputGraph` could also take the
+other fact's version for an input's, and so miss a dangling commit; it now keeps the lower one.

@@ -33,10 +33,11 @@ final class InputGraph {
   }
 
   void addFact(long hash, FactRecord record) {
+    // Facts of two shards may share a hash. The lower version marks more commits, never fewer.
+    versions.mergeLong(hash, record.isCommitted() ? record.getVersion() : 0, Math::min);
     if (!record.isCommitted()) {
       return;
     }
-    versions.put(hash, record.getVersion());
     for (InputRef input : record.getInputs()) {
       if (input.isFact()) {
         nextEdges.add(firstEdges.put(input.getHash(), nextEdges.size()));
