@@ -49,19 +49,19 @@ class FeaturesTest extends SharedClusterTestBase {
     // Concurrent writes to one key soon share a log entry.
     List<WriteResponse> responses =
         waitForResult(
-            () -> putConcurrently("shared/rate", 100),
+            () -> putConcurrently("racing/rate", 100),
             result -> result.get(result.size() - 2).getIsOverwritten());
     WriteResponse overwritten = responses.get(responses.size() - 2);
     WriteResponse stored = responses.getLast();
 
     assertThat(
             client
-                .compareAndSet("shared/rate", overwritten.getRevision(), encodeNumber(-1))
+                .compareAndSet("racing/rate", overwritten.getRevision(), encodeNumber(-1))
                 .getOutcome())
         .isEqualTo(WRITE_OUTCOME_CONDITION_FAILED);
     assertThat(
             client
-                .compareAndSet("shared/rate", stored.getRevision(), encodeNumber(-2))
+                .compareAndSet("racing/rate", stored.getRevision(), encodeNumber(-2))
                 .getOutcome())
         .isEqualTo(WRITE_OUTCOME_APPLIED);
   }
