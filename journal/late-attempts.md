@@ -33,7 +33,8 @@ wrong guess was that no number serves both uses. One does, if it is never a revi
 | Reserve the log index before the entry | Chosen. The leader appends a marker, which the feed skips like a Raft configuration entry. |
 
 No read or notice has the reserved index, so "at least that index" means "at least the entry's revision". Only responses change, and no
-evidence row. A node of 0.1.0 treats the marker as an empty revision, so the fix holds once every node is upgraded. The cost is one
+evidence row. A node of 0.1.0 treats the marker as an empty revision. That was first thought harmless, but in a rolling upgrade its notices
+had the reserved index without the write, which the benchmark's checker reported. The leader now reserves nothing while it hears such a node. The cost is one
 log record of 2 bytes for each entry that writes a key twice; it was not timed.
 
 The simulation's oracle uses `version`: a put that owns its version is the only candidate value. Before, it could not recompute 0.6 to

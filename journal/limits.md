@@ -13,7 +13,8 @@ A stale fact is a task on its leader's heap, and `define` does not wait for repa
 | Refuse at each shard's leader | A request spans shards, so `OVERLOADED` would no longer mean that nothing changed. |
 | Refuse at the receiving node, on a flag in the heartbeats | Chosen. It adds no round trip, and is late by one heartbeat. |
 
-The default limit follows the heap, and only prevents its overflow. A low `max-stale-facts` paces a load, but stops one that defines
+The default limit follows the heap, and only prevents its overflow: with a heap of 512 MiB, a load stopped at 1,050,000 facts and
+236 MB of live objects. A low `max-stale-facts` paces a load, but stops one that defines
 dependents before their inputs, so it is no default.
 
 ## Function names

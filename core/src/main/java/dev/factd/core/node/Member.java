@@ -185,7 +185,7 @@ final class Member implements ShardHost, RootListener {
   private void receiveHeartbeat(int senderId, Heartbeat heartbeat) {
     if (!root.isOpen()) {
       // Its generation of 0 asks for the layout.
-      sendMessage(senderId, PeerMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder()).build());
+      sendMessage(senderId, PeerMessage.newBuilder().setHeartbeat(createHeartbeat()).build());
       return;
     }
     if (!heartbeat.getIsReady() && heartbeat.getLayoutGeneration() < layout.getGeneration()) {
@@ -200,9 +200,13 @@ final class Member implements ShardHost, RootListener {
     sendMessage(nodeId, PeerMessage.newBuilder().setLayout(layout).build());
   }
 
+  private static Heartbeat.Builder createHeartbeat() {
+    return Heartbeat.newBuilder().setSkipsReservedIndexes(true);
+  }
+
   private void sendHeartbeat() {
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder()
+        createHeartbeat()
             .setIsReady(isReady())
             .setStableRevision(getEvidence().getRevision())
             .setLayoutGeneration(layout.getGeneration());

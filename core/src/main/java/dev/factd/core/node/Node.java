@@ -181,9 +181,13 @@ public final class Node implements NodeApi {
     return calls.callOwners(
         request.getDefinitionsList(),
         Definition::getKey,
-        part ->
-            ShardRequest.newBuilder()
-                .setDefine(request.toBuilder().clearDefinitions().addAllDefinitions(part)));
+        part -> {
+          // Runs after the barrier, so the table has every revision that a client may know.
+          Requests.checkLimit(
+              "base_revision", request.getBaseRevision(), member.getEvidence().getRevision());
+          return ShardRequest.newBuilder()
+              .setDefine(request.toBuilder().clearDefinitions().addAllDefinitions(part));
+        });
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class LeaderDirectory {
     long heardNanos;
     long readySinceNanos;
     boolean isReady;
+    boolean skipsReservedIndexes;
   }
 
   private final EventLoop loop;
@@ -68,6 +69,11 @@ public final class LeaderDirectory {
     return peer == null || !peer.isReady ? -1 : loop.getNanoTime() - peer.readySinceNanos;
   }
 
+  /** False while a node of 0.1.0 runs, whose reads and notices could have a reserved index. */
+  boolean mayReserveIndex() {
+    return peers.values().stream().allMatch(peer -> peer.skipsReservedIndexes);
+  }
+
   public void recordHeartbeat(int nodeId, Heartbeat heartbeat) {
     Peer peer = peers.computeIfAbsent(nodeId, _ -> new Peer());
     peer.heardNanos = loop.getNanoTime();
@@ -75,6 +81,7 @@ public final class LeaderDirectory {
       peer.readySinceNanos = peer.heardNanos;
     }
     peer.isReady = heartbeat.getIsReady();
+    peer.skipsReservedIndexes = heartbeat.getSkipsReservedIndexes();
     List<Integer> ledGroups =
         heartbeat.getLeadershipsList().stream().map(Leadership::getGroupId).toList();
     leaders

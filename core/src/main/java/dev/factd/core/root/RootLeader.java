@@ -24,6 +24,7 @@ final class RootLeader {
   private final ConsensusGroup group;
   private final EventLoop loop;
   private final Pacing pacing;
+  private final LeaderDirectory directory;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
@@ -37,7 +38,14 @@ final class RootLeader {
   private boolean isFlushQueued;
   private boolean isStopped;
 
-  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state, Pacing pacing) {
+  RootLeader(
+      long term,
+      ConsensusGroup group,
+      EventLoop loop,
+      RootState state,
+      Pacing pacing,
+      LeaderDirectory directory) {
+    this.directory = directory;
     this.pacing = pacing;
     this.flushedNanos = loop.getNanoTime();
     this.term = term;
@@ -133,7 +141,7 @@ final class RootLeader {
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
-    if (hasRepeatedEvidenceKey(entry.getWritesList())) {
+    if (hasRepeatedEvidenceKey(entry.getWritesList()) && directory.mayReserveIndex()) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
       // that reported it could replace that value unread, by compare-and-set.
       appendEntry(RESERVATION);

@@ -321,7 +321,9 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = new RootLeader(term, Objects.requireNonNull(group), loop, state, barrier.getPacing());
+    leader =
+        new RootLeader(
+            term, Objects.requireNonNull(group), loop, state, barrier.getPacing(), directory);
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     if (state.layout.getGeneration() == 0) {

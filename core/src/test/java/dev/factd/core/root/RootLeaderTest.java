@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
@@ -17,11 +18,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RootLeaderTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
 
   private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
+  private final LeaderDirectory directory = new LeaderDirectory(new StoppedLoop());
   private final RootLeader leader =
       new RootLeader(
           1,
@@ -30,11 +34,13 @@ class RootLeaderTest {
               (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1])),
           new StoppedLoop(),
           new RootState(new EvidenceTable()),
-          new Pacing());
+          new Pacing(),
+          directory);
 
   @Test
   void writesPastTheQueueLimitAreAppendedOnlyWhenTheirOriginRepeatsThem() throws IOException {
-    List<WriteRequest> writes = LongStream.range(0, 150).mapToObj(this::createWrite).toList();
+    List<WriteRequest> writes =
+        LongStream.range(0, 150).mapToObj(index -> createWrite(index, "key" + index)).toList();
 
     writes.forEach(leader::submitWrite);
     int firstCount = commitEntries();
@@ -43,6 +49,21 @@ class RootLeaderTest {
     // 128 MiB are queued, and 4 entries are in flight.
     assertThat(firstCount).isEqualTo(128 + 4);
     assertThat(commitEntries()).isEqualTo(writes.size() - firstCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void indexIsReservedOnlyIfEveryNodeSkipsIt(boolean isUpgraded) throws IOException {
+    directory.recordHeartbeat(
+        1, Heartbeat.newBuilder().setSkipsReservedIndexes(isUpgraded).build());
+    // The last two wait for the entries in flight, and then share one.
+    LongStream.range(0, 6).forEach(sequence -> leader.submitWrite(createWrite(sequence, "rate")));
+
+    leader.onEntryCommitted(uncommittedPayloads.remove().length);
+
+    assertThat(uncommittedPayloads.stream().anyMatch(RootLeader::isReservedIndex))
+        .isEqualTo(isUpgraded);
+    assertThat(commitEntries()).isEqualTo(5);
   }
 
   /** Returns the number of writes. */
@@ -55,11 +76,10 @@ class RootLeaderTest {
     return writeCount;
   }
 
-  private WriteRequest createWrite(long sequence) {
+  private WriteRequest createWrite(long sequence, String key) {
     return WriteRequest.newBuilder()
         .setId(WriteId.newBuilder().setClientId(1).setSequence(sequence))
-        .addChanges(
-            Change.newBuilder().setPut(Put.newBuilder().setKey("key" + sequence).setValue(VALUE)))
+        .addChanges(Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(VALUE)))
         .build();
   }
 }

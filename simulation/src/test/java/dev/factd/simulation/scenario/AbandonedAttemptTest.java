@@ -9,6 +9,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.SubscribeRequest;
@@ -134,6 +135,20 @@ class AbandonedAttemptTest {
                   context.waitFor(
                       api.subscribe(abandoned.toBuilder().setRequestId(1L << 40).build())))
           .hasMessageContaining("request_id is 1099511627776");
+    }
+  }
+
+  @SeededTest
+  void defineWithAFutureBaseRevisionIsRefused(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      DefineRequest request =
+          DefineRequest.newBuilder()
+              .addDefinitions(Definition.newBuilder().setKey("quote").setFunction("price"))
+              .setBaseRevision(999_999)
+              .build();
+
+      assertThatThrownBy(() -> context.waitFor(context.cluster.getNode(1).getApi().define(request)))
+          .hasMessageContaining("base_revision is 999999");
     }
   }
 }
