@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +41,14 @@ class ClusterCommandTest {
                 () ->
                     Files.readString(directory.resolve("node-1.log"))
                         .contains("no longer a member"));
+
         runFactd("cluster", "stop", directoryOption).assertStatus(ExitStatus.OK);
+        // An exiting process loses its command line, which ends the command, before it closes its
+        // ports.
+        for (String pidFile : List.of("node-0.pid", "node-1.pid")) {
+          long pid = Long.parseLong(Files.readString(directory.resolve(pidFile)).strip());
+          await().atMost(Duration.ofMinutes(2)).until(() -> ProcessHandle.of(pid).isEmpty());
+        }
 
         JsonNode result = runFactd(start).assertStatus(ExitStatus.OK).parseJson();
         assertThat(result.at("/environment/FACTD_ENDPOINTS").asText()).isEqualTo(endpoint);
