@@ -124,3 +124,47 @@ gRPC and runtime packages against DESIGN.md. No wrong VALID answer, lost write, 
 | `GrpcServerTest` has no 30 s timeout. | No assertion changed; the global timeout detects a hang. |
 | `VerifyTest`, and peak phases that repeat an empty window | The same assertions. The repetition has no test, and would hide a stall of up to nine windows from `BenchCommandTest`. |
 | `EvidenceLog`, `RestoreTest`, `FactdClientTest`, `FeaturesTest` | As strict or stricter. |
+
+## HTTP, backup, configuration, credentials and the command
+
+A fifth reviewer, who wrote none of the code, read `server/{http,backup,config,security,runtime}`, `cli`, `launcher`, and the record format and
+tables in `core`. About 90 malformed HTTP requests and commands went to a local cluster, and 54 variants of a CSV and a JSON Lines file to
+`factd import`. The variants showed no fault, and nothing was found in `core` that gives a wrong answer.
+
+| Bug | How it was found | Fix and test |
+| --- | --- | --- |
+| HTTP ignored `If-Match`, so a conditional write overwrote the record. It also ignored `Content-Encoding`. | curl | Both are refused. `HttpApiTest` |
+| A repeated CSV header with a byte order mark was imported as a record. | Concatenating two files | `InputFileTest` |
+| An export to `*.tsv` had commas. | Trying it | `InputFileTest` |
+| An export was renamed over the old file without a sync, and a signal left its partial file. Credentials were not synced either. | Reading | `DurableFiles` replaces five copies of the rename. The signal was checked by hand, and the syncs have no test. |
+| After `node remove`, `cluster start` failed for good: the removed node's exit counted as a crash. | Trying it | `ClusterCommandTest` |
+| A copied token file changed the role of the original token. `--extra-hosts fd00::1` became a DNS name. | Reading | `CredentialFilesTest` |
+| JSON leaves U+007F to U+009F unescaped, so those control characters reached the terminal. | Reading | `CommandsTest` |
+| The README's example left another definition of `quote/chair`, so the tutorial's define failed and `status --until-valid` never returned. The tutorial's test starts from an empty directory. | Following both in order on a fresh clone | The README cleans up. Checked by hand. |
+| The protobuf generator keeps the source of a removed message, which broke the rebuild. | A build after removing one | `bin/factd` deletes the output after a `.proto` change. Checked by hand. The plugin cleans only with incremental generation off. Plain `mvn` still needs `clean`. |
+
+Left:
+
+- Keys without a common prefix, such as UUIDs, can fill a shard's dictionary. Later function names are then stored in each record.
+- `cluster stop` returns when a node has lost its command line, a moment before its ports are closed.
+- `node wait` has no overall timeout.
+
+### Rolling upgrade from 0.1.0
+
+CI has no old build, so this is a manual check. Three nodes of 05bdbc0 ran with TLS and `--snapshot-log-bytes 1048576`, and were upgraded by the
+steps of `docs/operations.md`. Meanwhile `factd bench --endpoints` ran the graph of `smoke.json` with constant churn and a storm every 4 s,
+for 90 or 130 s, on cores that other jobs were loading. No lookup was refused and no notice was missing in any run.
+
+| Nodes | SDKs and checker | Also | Operations | Violations |
+| --- | --- | --- | --- | --- |
+| 05bdbc0 to 4cf11ae | 05bdbc0 | Backups before and during the upgrade | 1,053,457 | **34** |
+| 05bdbc0 to 4cf11ae | 4cf11ae | The same | 926,550 | 0 |
+| 4cf11ae, restarted | 05bdbc0 | The same | 824,502 | 0 |
+| 05bdbc0 to 995f934 | 05bdbc0 | A node added after the first restart, and removed after the second | 1,400,807 | 0 |
+| The same again | 05bdbc0 | The same | 1,426,664 | 0 |
+
+The violations that were printed were all `P3_COMMIT`. The cause is inferred from the code and the next two rows: an old node took a
+[reserved index](late-attempts.md) for a revision, so its notice had the revision of an overwritten write without reflecting that write. Since
+51633d7 no index is reserved beside an old node. A backup that 05bdbc0 took was restored and served by 995f934. A downgrade was not tried.
+
+Unpacking a release over the old one would leave both sets of jars on the class path, so `docs/install.md` now has the steps. They were not run under systemd.
