@@ -33,6 +33,17 @@ a gap of 4,409 ms, while their shards had committed for the same worker since 11
 - **The report computes gaps from all requests**, and takes the whole length of each gap that overlaps the window. Clipping gaps to the window
   would be less strict.
 
+Five alternating runs of `node-faults.json` on 32 vCPUs that ran nothing else, in ms. The first row is from three earlier runs.
+
+| Code | Commit gap, pauses | Commit gap, kill | Write gap, pauses | Write gap, kill |
+| --- | --- | --- | --- | --- |
+| 0.1.0 with its report | 1,081-5,853 | 114-7,985 | 442-1,676 | 354-689 |
+| 0.1.0 with the corrected report | 1,052-1,234 | 110-150 | 42-1,062 | 117-811 |
+| With the fixes on this page, apart from the slow start after a pause | 1,072-1,176 | 108-154 | 21-1,067 | 116-340 |
+
+So the report caused most of the long gaps. The late outcomes were real, but make a gap only where the worker commits nothing else to that
+shard. On 8 cores, a run with the worker's and the node's fix, and warmer JVMs, had no outcome later than 1.3 s, against 4.6 s without. The two were not timed separately.
+
 ## Lookups at a restarted node
 
 One run had a gap of 218 ms in VALID lookups while a node rejoined. It is reproducible: `node-faults.json` for 30 s with 5 writes/s, a storm
@@ -53,6 +64,19 @@ Three alternating runs each, on 32 vCPUs that ran nothing else. The figures are 
 The remaining gaps are those of the kill itself. Not built: staying with the other node for good would leave the restarted one idle, and a
 fixed delay would only postpone the burst, because the lookup path is compiled by lookups alone.
 
+Two of five runs then had gaps of 76 and 96 ms with the leader paused. Their samples were not kept, and six repeats with the client fixed
+to that node did not reach those figures. They did show the same burst when the node resumes with a backlog, so the slow start now also follows
+500 ms without an answer. Three runs each, in ms:
+
+| Client | Gap as the pause starts | Gap as it ends | p99 of the next 0.8 s |
+| --- | --- | --- | --- |
+| 0.1.0 | 38 / 23 / 25 | 22 / 25 / 33 | 20 / 20 / 27 |
+| Slow start after a restart only | 24 / 31 / 27 | 39 / 47 / 35 | 41 / 41 / 31 |
+| Also after a pause | 24 / 39 / 55 | 12 / 8 / 7 | 11 / 5 / 5 |
+
+The second row ends worse than the first, for no known reason; its nodes have other changes too. Gaps of 19 to 54 ms also occur in the middle of the pause, with all three.
+One suspect for the gap at a fault's start is that a single client's second node has never served its lookups. Sending that node a small share at all times was not tried.
+
 ## A restart that waited for a timeout
 
 In those runs, all 18 restarted nodes were ready 4.5 to 5.0 s after the kill, although they served lookups after about 2 s. So steady a time
@@ -63,3 +87,16 @@ probe, no later heartbeat failed with it, and the leader sent the next probe aft
 The node now refuses entries and probes for a group that is not open, so the leader repeats them at its heartbeat interval. On 8 cores, with the others
 busy, `rejoin_ms` of eight kills each on the smoke graph fell from 4.1-8.0 s to 3.2-4.4 s. A shorter timeout for probes was not tried: they
 queue behind the entries of all groups.
+
+## Leadership that returns between storms
+
+`fulwood-small.json` with a storm every 3.6 s, and the root leader killed for 1 s in the first. The restarted node's log showed when it led its shards again.
+The vCPUs waited about 30 s for the host in each of two runs and the two short ones before it.
+
+| Run | Ready, s | Leads again, s | Recovery of the storms at 0.5, 4.1, 7.7, 11.3, 14.9 and 18.5 s, in floors |
+| --- | --- | --- | --- |
+| 1 | 7.8 | 14.7 and 18.2 | 1.48, 1.27, 1.17, 1.16, 1.17, 1.16 |
+| 2 | 7.5 | 21.9 and 22.1 | 1.83, 1.72, 1.22, 1.18, 1.17, 1.16 |
+
+Leadership moved only as a storm ended, because a leader transfers only when it is nearly idle. In run 1, the storms right after a transfer took no longer. Nothing was changed.
+The first two storms overlap, since the JVMs are cold and one node is down or loading, so each also waits for the other's repairs.

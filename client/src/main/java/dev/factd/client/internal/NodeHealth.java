@@ -16,8 +16,11 @@ public final class NodeHealth {
   private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A restarted node interprets its code at first. See journal/failover.md. */
+  /** After an outage a node has a backlog, or code to compile. See journal/failover.md. */
   private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A shorter stall is followed by no slow start. */
+  private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Cluster cluster;
   private final NodeConnection node;
@@ -110,12 +113,13 @@ public final class NodeHealth {
 
   private void setResponsive(boolean isResponsive) {
     if (this.isResponsive != isResponsive) {
-      this.isResponsive = isResponsive;
-      changeNanos = System.nanoTime();
-      if (isResponsive && mayBeStarting) {
+      long nowNanos = System.nanoTime();
+      if (isResponsive && (mayBeStarting || isUnresponsiveFor(OUTAGE_NANOS, nowNanos))) {
         mayBeStarting = false;
-        slowStartEndNanos = changeNanos + SLOW_START_NANOS;
+        slowStartEndNanos = nowNanos + SLOW_START_NANOS;
       }
+      this.isResponsive = isResponsive;
+      changeNanos = nowNanos;
       cluster.notifyChange();
     }
   }

@@ -50,6 +50,24 @@ class NodeHealthTest {
     assertThat(readNode(NodeConnection::isHealthy)).isFalse();
     assertThat(getLookupShare(System.nanoTime())).isZero();
 
+    assertSlowStartAfterHealing();
+  }
+
+  @Test
+  void lookupShareGrowsAgainAfterAnOutageWithoutADisconnection() throws Exception {
+    waitUntil(NodeConnection::isHealthy);
+
+    servers.partitionedIds.add(0);
+    waitUntil(
+        node -> {
+          node.getHealth().sendProbe();
+          return node.getHealth().isUnresponsiveFor(TimeUnit.SECONDS.toNanos(1), System.nanoTime());
+        });
+
+    assertSlowStartAfterHealing();
+  }
+
+  private void assertSlowStartAfterHealing() throws InterruptedException {
     long beforeNanos = System.nanoTime();
     servers.partitionedIds.remove(0);
     waitUntil(NodeConnection::isHealthy);
