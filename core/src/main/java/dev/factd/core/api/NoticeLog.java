@@ -3,12 +3,14 @@ package dev.factd.core.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the unacknowledged notices of one shard replica outside memory, as opaque chunks. It needs
- * no durability: snapshots copy it, and the replicated log restores the rest. One thread writes,
- * and any thread may read.
+ * Holds the unacknowledged notices of one shard replica, as opaque chunks. It needs no durability:
+ * snapshots copy it, and the replicated log restores the rest. One thread writes, and any thread
+ * may read.
  */
 public interface NoticeLog {
-  /** Appends a chunk. {@code lastVersion} increases with each call. */
+  /**
+   * Appends a chunk. {@code lastVersion} increases with each call. Nobody modifies {@code chunk}.
+   */
   void appendChunk(long lastVersion, byte[] chunk);
 
   /** Returns the first retained chunk whose last version is above {@code version}. */

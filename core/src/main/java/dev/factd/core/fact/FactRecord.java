@@ -199,13 +199,10 @@ public final class FactRecord {
     if (keyRevision != 0 && predicate.testEntry(hash, keyRevision - 1)) {
       return hash;
     }
-    for (int count = reader.readInt(); count > 0; count--) {
-      int keyOffset = reader.getPosition();
-      Dictionary.skipName(reader);
-      keyRevision = (reader.readVarint() & 1) == KeyHash.FACT ? reader.readVarint() : 0;
-      if (keyRevision != 0) {
-        long inputHash = KeyHash.of(KeyHash.FACT, readName(keyOffset));
-        if (predicate.testEntry(inputHash, keyRevision - 1)) {
+    for (InputCursor input = new InputCursor(reader); input.advance(); ) {
+      if (input.keyRevision != 0) {
+        long inputHash = input.computeHash();
+        if (predicate.testEntry(inputHash, input.keyRevision - 1)) {
           return inputHash;
         }
       }
@@ -223,12 +220,9 @@ public final class FactRecord {
 
   /** Returns 0 if no input is a fact. */
   public long getFirstInputFactHash() {
-    ByteReader reader = readFromInputs();
-    for (int count = reader.readInt(); count > 0; count--) {
-      int keyOffset = reader.getPosition();
-      Dictionary.skipName(reader);
-      if ((reader.readVarint() & 1) == KeyHash.FACT) {
-        return KeyHash.of(KeyHash.FACT, readName(keyOffset));
+    for (InputCursor input = new InputCursor(readFromInputs()); input.advance(); ) {
+      if (input.getKind() == KeyHash.FACT) {
+        return input.computeHash();
       }
     }
     return 0;
@@ -244,18 +238,10 @@ public final class FactRecord {
   }
 
   private List<InputRef> readInputs() {
-    ByteReader reader = readFromInputs();
-    int count = reader.readInt();
-    List<InputRef> refs = new ArrayList<>(Math.clamp(count, 0, bytes.length));
-    for (int index = 0; index < count; index++) {
-      byte[] key = dictionary.readName(reader);
-      long packed = reader.readVarint();
-      int kind = (int) packed & 1;
-      if (kind == KeyHash.FACT) {
-        reader.readVarint();
-      }
-      refs.add(
-          new InputRef(key, KeyHash.of(kind, key), packed >>> 2, (packed & ABSENT_INPUT) != 0));
+    InputCursor input = new InputCursor(readFromInputs());
+    List<InputRef> refs = new ArrayList<>(Math.clamp(input.remainingCount, 0, bytes.length));
+    while (input.advance()) {
+      refs.add(input.createRef());
     }
     return refs;
   }
@@ -274,5 +260,51 @@ public final class FactRecord {
 
   private ByteString slice(int offset, int length) {
     return UnsafeByteOperations.unsafeWrap(bytes, offset, length);
+  }
+
+  /** Steps through the encoded inputs, and decodes a key only on request. */
+  private final class InputCursor {
+    private final ByteReader reader;
+    private int remainingCount;
+    private int keyOffset;
+    private long packedVersion;
+
+    /** 0 for evidence. */
+    private long keyRevision;
+
+    InputCursor(ByteReader reader) {
+      this.reader = reader;
+      remainingCount = reader.readInt();
+    }
+
+    /** Moves to the next input, and returns false if there is none. */
+    boolean advance() {
+      if (remainingCount <= 0) {
+        return false;
+      }
+      remainingCount--;
+      keyOffset = reader.getPosition();
+      Dictionary.skipName(reader);
+      packedVersion = reader.readVarint();
+      keyRevision = getKind() == KeyHash.FACT ? reader.readVarint() : 0;
+      return true;
+    }
+
+    int getKind() {
+      return (int) packedVersion & 1;
+    }
+
+    long computeHash() {
+      return KeyHash.of(getKind(), readName(keyOffset));
+    }
+
+    InputRef createRef() {
+      byte[] key = readName(keyOffset);
+      return new InputRef(
+          key,
+          KeyHash.of(getKind(), key),
+          packedVersion >>> 2,
+          (packedVersion & ABSENT_INPUT) != 0);
+    }
   }
 }

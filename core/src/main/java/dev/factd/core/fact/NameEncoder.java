@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class NameEncoder {
   // Words are never removed. Past these limits, a name is stored in full.
   private static final int MAX_WORD_COUNT = 4096;
+  // Keys such as UUIDs would take every id, and leave none for later function names.
+  private static final int MAX_KEY_WORD_COUNT = MAX_WORD_COUNT - 1024;
   private static final int MAX_WORD_BYTES = 256;
   private static final int MAX_DIGIT_COUNT = 18;
 
@@ -37,7 +39,7 @@ final class NameEncoder {
 
   /** Writes a name that many records share as a whole. */
   void writeWord(byte[] name, ByteWriter writer) {
-    writeName(name, name.length, writer);
+    writeName(name, name.length, MAX_WORD_COUNT, writer);
   }
 
   /** Writes a key, whose word ends with its first separator unless a digit comes before that. */
@@ -50,14 +52,14 @@ final class NameEncoder {
             default -> index + 1 < key.length && isDigit(key[index + 1]) ? index + 1 : 0;
           };
     }
-    writeName(key, wordLength, writer);
+    writeName(key, wordLength, MAX_KEY_WORD_COUNT, writer);
   }
 
-  private void writeName(byte[] name, int wordLength, ByteWriter writer) {
+  private void writeName(byte[] name, int wordLength, int maxWordCount, ByteWriter writer) {
     int id =
         wordLength == 0 || wordLength > MAX_WORD_BYTES
             ? 0
-            : findOrAddWord(Arrays.copyOf(name, wordLength));
+            : findOrAddWord(Arrays.copyOf(name, wordLength), maxWordCount);
     int start = id == 0 ? 0 : wordLength;
     long number = parseNumber(name, start);
     if (number >= 0) {
@@ -68,9 +70,9 @@ final class NameEncoder {
     }
   }
 
-  private int findOrAddWord(byte[] word) {
+  private int findOrAddWord(byte[] word, int maxWordCount) {
     int id = ids.getInt(word);
-    if (id == 0 && onNewWord != null && dictionary.getSize() < MAX_WORD_COUNT) {
+    if (id == 0 && onNewWord != null && dictionary.getSize() < maxWordCount) {
       id = dictionary.getSize();
       dictionary = dictionary.withWord(word);
       ids.put(word, id);

@@ -108,8 +108,8 @@ public final class SegmentStore {
       }
       Closure segment = new Closure(encoding, 0);
       if ((check != null && check == STALE) || hasChanged(segment, check, changeCount)) {
-        checks.put(segmentId, STALE);
-        checks.put(rootId, STALE);
+        recordCheck(segmentId, STALE);
+        recordCheck(rootId, STALE);
         return false;
       }
       for (int index = 0; index < segment.getSegmentCount(); index++) {
@@ -118,9 +118,16 @@ public final class SegmentStore {
         }
       }
     }
-    unchecked.forEach(
-        segmentId -> checks.merge(segmentId, changeCount, (old, now) -> old == STALE ? old : now));
+    unchecked.forEach(segmentId -> recordCheck(segmentId, changeCount));
     return true;
+  }
+
+  private void recordCheck(long segmentId, long result) {
+    checks.merge(segmentId, result, (old, now) -> old == STALE ? old : now);
+    // The shard loop may have dropped the segment since another thread read it.
+    if (!contains(segmentId)) {
+      checks.remove(segmentId);
+    }
   }
 
   /** Looks only at the changes since the last check, if they are fewer than the entries. */

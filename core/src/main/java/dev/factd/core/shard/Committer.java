@@ -245,7 +245,7 @@ final class Committer {
     if (!hasSameDependencies(stored, record, commit.inputs())) {
       leader.finder.indexFact(task.hash, leader.expandClosure(stored), closure);
     }
-    task.lane.committedDepth = Math.max(task.lane.committedDepth, task.depth);
+    task.lane.committedDepth = Math.max(task.lane.committedDepth, task.getDepth());
     commitCount++;
     return true;
   }

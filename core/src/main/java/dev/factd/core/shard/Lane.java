@@ -112,7 +112,9 @@ final class Lane {
   }
 
   private Position getPosition(Task task) {
-    return task.lane == this ? task.position : new Position(0, task.depth, task.function.id, 0);
+    return task.lane == this
+        ? task.position
+        : new Position(0, task.getDepth(), task.function.id, 0);
   }
 
   /** Adds up to {@code count} tasks without a record that follow {@code task} in its level. */

@@ -56,7 +56,6 @@ final class Task {
 
   final long hash;
   final Lane lane;
-  final int depth;
   final Lane.Position position;
   final long createdNanos;
   final FunctionState function;
@@ -96,7 +95,6 @@ final class Task {
   Task(FactRecord record, FunctionState function, Lane lane, long createdNanos) {
     this.hash = record.getHash();
     this.function = function;
-    this.depth = record.getDepth();
     this.position = lane.findPosition(record, function);
     this.lane = lane;
     this.createdNanos = createdNanos;
@@ -113,6 +111,10 @@ final class Task {
       // Every fact of the shard may be failed or lack a worker, and a record has the whole value.
       record = null;
     }
+  }
+
+  int getDepth() {
+    return position.depth();
   }
 
   @Nullable String getFailure() {

@@ -76,8 +76,8 @@ final class TaskTable {
     function.staleCount++;
     lane.hasSeenChange |= cause == lane.cause;
     lane.taskCount++;
-    lane.lowestDepth = Math.min(lane.lowestDepth, task.depth);
-    lane.staleDepth = Math.max(lane.staleDepth, task.depth);
+    lane.lowestDepth = Math.min(lane.lowestDepth, task.getDepth());
+    lane.staleDepth = Math.max(lane.staleDepth, task.getDepth());
     enqueue(task, false);
     return task;
   }

@@ -89,10 +89,12 @@ class FactRecordTest {
       Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
       encodings.put(key, loggingEncoder.create(HASH, definition, 0).getBytes());
     }
+    loggingEncoder.create(HASH, Definition.newBuilder().setKey("a").setFunction("late").build(), 0);
     Dictionary dictionary =
         words.stream().reduce(Dictionary.EMPTY, Dictionary::withWord, (a, _) -> a);
 
-    assertThat(dictionary.getSize()).isEqualTo(4096);
+    assertThat(dictionary.getSize()).isEqualTo(3073);
+    assertThat(words.getLast()).asString().isEqualTo("late");
     encodings.forEach(
         (key, bytes) ->
             assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));

@@ -54,7 +54,7 @@ final class FileNoticeLog implements NoticeLog {
     return null;
   }
 
-  /** The last segment stays until it is full, so a prompt subscriber costs no file operations. */
+  /** The last segment stays until it is full, so that a trim seldom deletes a file. */
   @Override
   public synchronized void trimThrough(long version) {
     while (!segments.isEmpty()) {

@@ -133,10 +133,12 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public NoticeLog createNoticeLog(int shard) {
-    return new FileNoticeLog(
-        scratchDirectory,
-        "notices-" + shard + "-" + noticeLogCount.getAndIncrement(),
-        FileNoticeLog.DEFAULT_SEGMENT_BYTES);
+    return new BufferedNoticeLog(
+        new FileNoticeLog(
+            scratchDirectory,
+            "notices-" + shard + "-" + noticeLogCount.getAndIncrement(),
+            FileNoticeLog.DEFAULT_SEGMENT_BYTES),
+        BufferedNoticeLog.DEFAULT_BUFFER_BYTES);
   }
 
   @Override

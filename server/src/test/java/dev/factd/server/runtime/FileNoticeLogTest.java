@@ -3,6 +3,7 @@ package dev.factd.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.factd.core.api.NoticeLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,16 +13,17 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FileNoticeLogTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 100, 100_000})
-  void behavesLikeASortedMap(int segmentBytes) {
+  @CsvSource({"1, 0", "100, 0", "100000, 0", "100, 1000"})
+  void behavesLikeASortedMap(int segmentBytes, int bufferBytes) {
     Random random = new Random(segmentBytes);
-    FileNoticeLog log = new FileNoticeLog(directory, "notices", segmentBytes);
+    NoticeLog log =
+        new BufferedNoticeLog(new FileNoticeLog(directory, "notices", segmentBytes), bufferBytes);
     TreeMap<Long, byte[]> model = new TreeMap<>();
     long lastVersion = 0;
     for (int step = 0; step < 5_000; step++) {
@@ -48,6 +50,17 @@ final class FileNoticeLogTest {
     log.destroy();
     assertThat(directory).isEmptyDirectory();
     assertThat(log.readChunkAfter(0)).isNull();
+  }
+
+  @Test
+  void chunksThatAreTrimmedPromptlyCreateNoFile() {
+    NoticeLog log = new BufferedNoticeLog(new FileNoticeLog(directory, "notices", 100), 1000);
+    for (long version = 1; version < 100; version++) {
+      log.appendChunk(version, new byte[100]);
+      log.trimThrough(version - 3);
+    }
+    assertThat(log.getByteCount()).isEqualTo(300);
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test
