@@ -42,7 +42,7 @@ final class CallHistory {
     if (earlier != null) {
       earlier.map(ShardReply::toBuilder).ifPresent(replier);
     } else if (request.getTerm() != leader.term) {
-      leader.refuseRequest(replier);
+      leader.requests.refuseRequest(replier);
     } else {
       replies.put(request.getCallId(), Optional.empty());
       handler.accept(

@@ -101,7 +101,7 @@ final class Definitions {
   ShardReply.Builder checkFunctions(FunctionQuery query) {
     return leader.workers.hasRoomForFunctions(query.getFunctionsList())
         ? ShardReply.newBuilder()
-        : ShardLeader.createErrorReply(
+        : RequestServer.createErrorReply(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
             "shard %d would have more than %d functions with a stale fact or a worker; put what varies between facts in their parameters"
                 .formatted(leader.shard, Limits.MAX_FUNCTION_COUNT));

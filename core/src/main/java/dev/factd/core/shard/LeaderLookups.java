@@ -215,6 +215,6 @@ final class LeaderLookups {
 
   /** The origins restart their requests at the next leader. */
   void stop() {
-    calls.values().forEach(call -> leader.refuseRequest(call.replier));
+    calls.values().forEach(call -> leader.requests.refuseRequest(call.replier));
   }
 }

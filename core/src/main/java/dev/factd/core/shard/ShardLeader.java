@@ -2,7 +2,6 @@ package dev.factd.core.shard;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -15,15 +14,8 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
-import dev.factd.core.wire.ShardReply;
-import dev.factd.core.wire.ShardRequest;
-import dev.factd.protocol.DefineRequest;
-import dev.factd.protocol.ErrorCode;
-import dev.factd.protocol.ErrorDetail;
-import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
-import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
@@ -44,8 +36,6 @@ import java.util.function.Consumer;
 public final class ShardLeader {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  // Leaves room for the peer message around it.
-  private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
   private static final int MAX_STATUS_TASK_COUNT = 256;
 
@@ -75,11 +65,9 @@ public final class ShardLeader {
   final Committer commits;
   final LeaderLookups lookups;
   final NoticeDelivery delivery;
-  private final FactInspector inspector;
+  final RequestServer requests;
   private final ResultQueue results;
   private final Sweeper sweeper;
-  private final CallHistory calls;
-  private final SubscriptionRequests subscriptions;
   private long tickNanos;
   private boolean isStopped;
 
@@ -108,11 +96,9 @@ public final class ShardLeader {
     commits = new Committer(this);
     lookups = new LeaderLookups(this);
     delivery = new NoticeDelivery(this);
-    inspector = new FactInspector(this);
+    requests = new RequestServer(this);
     results = new ResultQueue(this);
     sweeper = new Sweeper(this);
-    calls = new CallHistory(this);
-    subscriptions = new SubscriptionRequests(this);
   }
 
   void start() {
@@ -287,85 +273,6 @@ public final class ShardLeader {
 
   public void acknowledge(ConsumerSession session, long version) {
     delivery.acknowledge(session, version);
-  }
-
-  /** Call through {@link ShardReplica#receiveRequest}. */
-  void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> sender) {
-    // Without a sweep, a deposed leader may have described a stale fact as VALID.
-    Consumer<ShardReply.Builder> replier =
-        reply -> {
-          if (store.lacksSweep()) {
-            refuseRequest(sender);
-          } else {
-            sender.accept(reply);
-          }
-        };
-    definitions.onBarrier();
-    if (request.hasDefine()) {
-      calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
-    } else {
-      serveRequest(request, replier);
-    }
-  }
-
-  private void serveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
-    ShardReply.Builder reply = ShardReply.newBuilder();
-    Runnable refuse = () -> refuseRequest(replier);
-    switch (request.getRequestCase()) {
-      case LOOKUP -> lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
-      case DEFINE -> serveDefine(request.getDefine(), replier);
-      case COLLISION_QUERY ->
-          replier.accept(reply.setDefine(definitions.findCollisions(request.getCollisionQuery())));
-      case FUNCTION_QUERY -> replier.accept(definitions.checkFunctions(request.getFunctionQuery()));
-      case EXPLAIN ->
-          inspector.explain(
-              request.getExplain().getKey(),
-              response -> replier.accept(createExplainReply(response)),
-              refuse);
-      case SCAN ->
-          log.afterApplied(
-              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
-      case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
-      case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
-      case REQUEST_NOT_SET -> refuse.run();
-    }
-  }
-
-  private void serveDefine(DefineRequest request, Consumer<ShardReply.Builder> replier) {
-    if (log.isFull()) {
-      replier.accept(
-          createErrorReply(ErrorCode.ERROR_CODE_OVERLOADED, "shard " + shard + " is busy"));
-      return;
-    }
-    try {
-      ShardReply.Builder reply = ShardReply.newBuilder().setDefine(definitions.define(request));
-      log.afterApplied(() -> replier.accept(reply), () -> refuseRequest(replier));
-    } catch (RequestException e) {
-      replier.accept(ShardReply.newBuilder().setError(e.getDetail()));
-    }
-  }
-
-  private static ShardReply.Builder createExplainReply(ExplainResponse response) {
-    return response.getSerializedSize() <= MAX_EXPLAIN_BYTES
-        ? ShardReply.newBuilder().setExplain(response)
-        : createErrorReply(
-            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-            "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs"
-                .formatted(
-                    response.getSerializedSize(),
-                    response.getTransitiveEvidenceCount(),
-                    MAX_EXPLAIN_BYTES));
-  }
-
-  static ShardReply.Builder createErrorReply(ErrorCode code, String message) {
-    return ShardReply.newBuilder()
-        .setError(ErrorDetail.newBuilder().setCode(code).setMessage(message));
-  }
-
-  /** The origin sends the request again, to the next leader. */
-  void refuseRequest(Consumer<ShardReply.Builder> replier) {
-    replier.accept(
-        ShardReply.newBuilder().setError(ShardReplica.createNotLeaderError(shard).getDetail()));
   }
 
   boolean isNearlyIdle() {

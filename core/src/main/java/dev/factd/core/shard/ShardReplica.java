@@ -180,7 +180,7 @@ public final class ShardReplica implements StateMachine {
       Consumer<RequestException> onRefusal) {
     confirmAndRun(
         request.hasLookup() ? loop::executeUrgently : loop,
-        current -> current.receiveRequest(request, replier),
+        current -> current.requests.receiveRequest(request, replier),
         onRefusal);
   }
 

@@ -31,14 +31,14 @@ final class SubscriptionRequests {
           leader.delivery.assignConsumers();
           replier.accept(createSubscribeReply(request));
         },
-        () -> leader.refuseRequest(replier));
+        () -> leader.requests.refuseRequest(replier));
   }
 
   private ShardReply.Builder createSubscribeReply(SubscribeRequest request) {
     String name = request.getName();
     Outbox.Subscription stored = outbox.getSubscriptions().get(name);
     if (stored != null && !stored.prefix().equals(request.getPrefix())) {
-      return ShardLeader.createErrorReply(
+      return RequestServer.createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "shard %d has subscription %s with prefix \"%s\""
               .formatted(leader.shard, name, stored.prefix()));
@@ -51,7 +51,7 @@ final class SubscriptionRequests {
           .setError(NoticeDelivery.createResynchronizationError(name).getDetail());
     }
     if (stored == null && outbox.isAtSubscriptionLimit()) {
-      return ShardLeader.createErrorReply(
+      return RequestServer.createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "the cluster has "
               + Limits.MAX_SUBSCRIPTION_COUNT
@@ -68,11 +68,11 @@ final class SubscriptionRequests {
                 outbox.getChanges().hasChangeSince(request.getName(), request.getRequestId())
                     ? ShardReply.newBuilder()
                     : createExpiryReply(request.getRequestId())),
-        () -> leader.refuseRequest(replier));
+        () -> leader.requests.refuseRequest(replier));
   }
 
   private static ShardReply.Builder createExpiryReply(long requestId) {
-    return ShardLeader.createErrorReply(
+    return RequestServer.createErrorReply(
         ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
         "request_id " + requestId + " is older than the history of subscription changes");
   }

@@ -1,0 +1,113 @@
+package dev.factd.core.shard;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
+import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.Limits;
+import java.util.function.Consumer;
+
+/** Dispatches the requests that nodes send to a shard leader. Runs on the shard loop. */
+final class RequestServer {
+  // Leaves room for the peer message around it.
+  private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
+
+  private final ShardLeader leader;
+  private final FactInspector inspector;
+  private final CallHistory calls;
+  private final SubscriptionRequests subscriptions;
+
+  RequestServer(ShardLeader leader) {
+    this.leader = leader;
+    inspector = new FactInspector(leader);
+    calls = new CallHistory(leader);
+    subscriptions = new SubscriptionRequests(leader);
+  }
+
+  /** Call through {@link ShardReplica#receiveRequest}. */
+  void receiveRequest(ShardRequest request, Consumer<ShardReply.Builder> sender) {
+    // Without a sweep, a deposed leader may have described a stale fact as VALID.
+    Consumer<ShardReply.Builder> replier =
+        reply -> {
+          if (leader.store.lacksSweep()) {
+            refuseRequest(sender);
+          } else {
+            sender.accept(reply);
+          }
+        };
+    leader.definitions.onBarrier();
+    if (request.hasDefine()) {
+      calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
+    } else {
+      serveRequest(request, replier);
+    }
+  }
+
+  private void serveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+    ShardReply.Builder reply = ShardReply.newBuilder();
+    Runnable refuse = () -> refuseRequest(replier);
+    switch (request.getRequestCase()) {
+      case LOOKUP ->
+          leader.lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
+      case DEFINE -> serveDefine(request.getDefine(), replier);
+      case COLLISION_QUERY ->
+          replier.accept(
+              reply.setDefine(leader.definitions.findCollisions(request.getCollisionQuery())));
+      case FUNCTION_QUERY ->
+          replier.accept(leader.definitions.checkFunctions(request.getFunctionQuery()));
+      case EXPLAIN ->
+          inspector.explain(
+              request.getExplain().getKey(),
+              response -> replier.accept(createExplainReply(response)),
+              refuse);
+      case SCAN ->
+          leader.log.afterApplied(
+              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
+      case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
+      case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
+      case REQUEST_NOT_SET -> refuse.run();
+    }
+  }
+
+  private void serveDefine(DefineRequest request, Consumer<ShardReply.Builder> replier) {
+    if (leader.log.isFull()) {
+      replier.accept(
+          createErrorReply(ErrorCode.ERROR_CODE_OVERLOADED, "shard " + leader.shard + " is busy"));
+      return;
+    }
+    try {
+      ShardReply.Builder reply =
+          ShardReply.newBuilder().setDefine(leader.definitions.define(request));
+      leader.log.afterApplied(() -> replier.accept(reply), () -> refuseRequest(replier));
+    } catch (RequestException e) {
+      replier.accept(ShardReply.newBuilder().setError(e.getDetail()));
+    }
+  }
+
+  private static ShardReply.Builder createExplainReply(ExplainResponse response) {
+    return response.getSerializedSize() <= MAX_EXPLAIN_BYTES
+        ? ShardReply.newBuilder().setExplain(response)
+        : createErrorReply(
+            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+            "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs"
+                .formatted(
+                    response.getSerializedSize(),
+                    response.getTransitiveEvidenceCount(),
+                    MAX_EXPLAIN_BYTES));
+  }
+
+  static ShardReply.Builder createErrorReply(ErrorCode code, String message) {
+    return ShardReply.newBuilder()
+        .setError(ErrorDetail.newBuilder().setCode(code).setMessage(message));
+  }
+
+  /** The origin sends the request again, to the next leader. */
+  void refuseRequest(Consumer<ShardReply.Builder> replier) {
+    replier.accept(
+        ShardReply.newBuilder()
+            .setError(ShardReplica.createNotLeaderError(leader.shard).getDetail()));
+  }
+}
