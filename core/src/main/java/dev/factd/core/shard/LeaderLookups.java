@@ -154,7 +154,7 @@ final class LeaderLookups {
 
   /**
    * Describes an applied record that is not pending, and gives it a task if it is stale. Send the
-   * result in the same task, through a replier of {@link ShardLeader#receiveRequest}.
+   * result in the same task, through a replier of {@link RequestServer#receiveRequest}.
    */
   LookupResult.Builder describeFact(@Nullable FactRecord record) {
     LookupResult.Builder result = LookupResult.newBuilder();
