@@ -29,7 +29,7 @@ import org.apache.commons.io.FileUtils;
 /**
  * Writes a fixture for {@link DataDirectoryCompatibilityTest} into the directory in its first
  * argument. Keys with "snapshot/" are stored in the snapshots, and those with "log/" only in the
- * logs. Add a fixture for each new format, and never replace one.
+ * logs. Add a fixture for each release, and never replace one.
  */
 final class DataDirectoryWriterMain {
   static final String ARCHIVE_FILE = "data-directory.zip";
@@ -118,6 +118,8 @@ final class DataDirectoryWriterMain {
     wideKeys.forEach(key -> client.put(key, encodeNumber(1)));
     client.put(section + "rate", encodeNumber(2));
     client.put(section + "removed", encodeNumber(3));
+    // Stores a reserved log index.
+    cluster.putUntilOverwritten(section + "overwritten");
     client.setHoldPolicy(section, Duration.ZERO);
     client.subscribe(section, "fact/");
     // No later worker offers this function, so its facts stay STALE.

@@ -37,20 +37,14 @@ import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The life cycle of facts and subscriptions, through the SDKs. */
 class FeaturesTest extends SharedClusterTestBase {
   @ConcurrentTest
   void revisionOfAnOverwrittenWriteSatisfiesNoCondition() {
-    // Concurrent writes to one key soon share a log entry.
-    List<WriteResponse> responses =
-        waitForResult(
-            () -> putConcurrently("racing/rate", 100),
-            result -> result.get(result.size() - 2).getIsOverwritten());
+    List<WriteResponse> responses = cluster.putUntilOverwritten("shared/rate");
     WriteResponse overwritten = responses.get(responses.size() - 2);
     WriteResponse stored = responses.getLast();
 
@@ -64,14 +58,6 @@ class FeaturesTest extends SharedClusterTestBase {
                 .compareAndSet("racing/rate", stored.getRevision(), encodeNumber(-2))
                 .getOutcome())
         .isEqualTo(WRITE_OUTCOME_APPLIED);
-  }
-
-  private List<WriteResponse> putConcurrently(String key, int writeCount) {
-    List<CompletableFuture<WriteResponse>> writes =
-        IntStream.range(0, writeCount)
-            .mapToObj(value -> client.async().put(key, encodeNumber(value)))
-            .toList();
-    return writes.stream().map(CompletableFuture::join).toList();
   }
 
   @ConcurrentTest

@@ -3,6 +3,8 @@ package dev.factd.systemtests.scenarios;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.decodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitForResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,12 +19,15 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Slots;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A ready cluster of node processes, with a routing client and pinned clients. Thread-safe. */
@@ -151,5 +156,22 @@ final class TestCluster implements AutoCloseable {
     client.close();
     pinnedClients.forEach(FactdClient::close);
     processes.close();
+  }
+
+  /**
+   * Returns the responses to concurrent writes, of which the last has overwritten the one before.
+   */
+  List<WriteResponse> putUntilOverwritten(String key) {
+    return waitForResult(
+        () -> putConcurrently(key, 100),
+        result -> result.get(result.size() - 2).getIsOverwritten());
+  }
+
+  private List<WriteResponse> putConcurrently(String key, int writeCount) {
+    List<CompletableFuture<WriteResponse>> writes =
+        IntStream.range(0, writeCount)
+            .mapToObj(value -> client.async().put(key, encodeNumber(value)))
+            .toList();
+    return writes.stream().map(CompletableFuture::join).toList();
   }
 }
