@@ -49,7 +49,7 @@ final class Dispatcher {
 
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A smaller relative change of the capacity is not worth a message to every node. */
+  /** A smaller relative change of the capacity is not worth telling the nodes. */
   private static final double CAPACITY_TOLERANCE = 0.15;
 
   private final Cluster cluster;
@@ -135,7 +135,7 @@ final class Dispatcher {
   void submitResult(Task task) {
     computedTasks.add(task);
     if (task.isUrgent()) {
-      cluster.execute(this::flushResults);
+      cluster.execute(() -> flushUrgentResult(task));
     } else if (!isFlushQueued.get() && !isFlushQueued.getAndSet(true)) {
       cluster.execute(this::flushResultsWhenDue);
     }
@@ -166,7 +166,7 @@ final class Dispatcher {
       Task task =
           tasks.get(new Task.Id(promotion.getShard(), promotion.getTerm(), promotion.getCounter()));
       if (task != null && !queue.promoteTask(task)) {
-        flushResults();
+        flushUrgentResult(task);
       }
     }
   }
@@ -251,13 +251,23 @@ final class Dispatcher {
     }
   }
 
+  /** The results for other nodes wait for the flush that they have queued. */
+  private void flushUrgentResult(Task task) {
+    collectResults();
+    task.grantingStream.flush();
+  }
+
   private void flushResults() {
     isFlushQueued.set(false);
-    long nowNanos = System.nanoTime();
+    flushNanos = System.nanoTime();
+    collectResults();
+    streams.getStreams().forEach(WorkStream::flush);
+  }
+
+  private void collectResults() {
     for (Task task = computedTasks.poll();
         task != null && !isStopped;
         task = computedTasks.poll()) {
-      flushNanos = nowNanos;
       computedCount++;
       capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
       if (task.kind == Attempt.Kind.ABORTED) {
@@ -271,7 +281,6 @@ final class Dispatcher {
     if (isSaturated) {
       updateCapacity();
     }
-    streams.getStreams().forEach(WorkStream::flush);
   }
 
   private void sendResult(Task task, WorkStream stream) {
@@ -388,7 +397,7 @@ final class Dispatcher {
             : capacityController.updateCapacity(cluster.getTopology().getShardsCount());
     if (Math.abs(newCapacity - capacity) > capacity * CAPACITY_TOLERANCE) {
       capacity = newCapacity;
-      streams.getStreams().forEach(stream -> stream.sendCapacity(newCapacity));
+      streams.getStreams().forEach(stream -> stream.updateCapacity(newCapacity, queue.hasIdleSlot()));
     }
   }
 

@@ -32,6 +32,7 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   private final WorkRequest.Builder unsentRequest = WorkRequest.newBuilder();
   private int unsentBytes;
   private long sentNanos;
+  private int sentCapacity;
 
   /** Results and reads that the node has not answered. */
   private int unansweredCount;
@@ -42,8 +43,8 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int capacity) {
     super(node, FactdGrpc.getWorkMethod());
     this.dispatcher = dispatcher;
-    unsentRequest.setHello(hello);
-    sendCapacity(capacity);
+    unsentRequest.setHello(hello).setCapacityPerShard(capacity);
+    sendMessage();
   }
 
   void addResult(Task.Id id, Result result) {
@@ -60,9 +61,18 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     addUnsentItem(read.getSerializedSize());
   }
 
-  void sendCapacity(int capacity) {
+  /**
+   * The capacity changes on most ticks, so it travels with the next result or heartbeat. It is sent
+   * at once if it starts or stops the grants, if the old one may leave a slot idle, or if the old
+   * one is far too high and no message is due.
+   */
+  void updateCapacity(int capacity, boolean hasIdleSlot) {
     unsentRequest.setCapacityPerShard(capacity);
-    sendMessage();
+    if ((capacity == 0) != (sentCapacity == 0)
+        || (capacity > sentCapacity && leaseCount >= sentCapacity && hasIdleSlot)
+        || (capacity < sentCapacity / 2 && leaseCount == 0)) {
+      sendMessage();
+    }
   }
 
   void sendHeartbeatIfDue(long nowNanos) {
@@ -108,6 +118,9 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   private void sendMessage() {
     unsentBatches.values().forEach(unsentRequest::addResults);
     sendRequest(unsentRequest.build());
+    if (unsentRequest.hasCapacityPerShard()) {
+      sentCapacity = unsentRequest.getCapacityPerShard();
+    }
     unsentBatches.clear();
     unsentRequest.clear();
     unsentBytes = 0;
