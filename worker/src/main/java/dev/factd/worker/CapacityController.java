@@ -11,10 +11,10 @@ final class CapacityController {
   private static final double PREFETCH_NANOS = 20e6;
 
   /** A worker with few slots for each node prefetches for several batches of results instead. */
-  private static final int PREFETCH_BATCH_COUNT = 4;
+  private static final int PREFETCH_BATCH_COUNT = 3;
 
-  private static final int RESULTS_PER_BATCH = 4;
-  private static final long MAX_BATCH_NANOS = 16_000_000;
+  private static final int RESULTS_PER_BATCH = 6;
+  private static final long MAX_BATCH_NANOS = 24_000_000;
 
   /**
    * A new storm may run slower functions than the last, so a deeper prefetch is reached by

@@ -242,7 +242,7 @@ final class Dispatcher {
     long maxIntervalNanos =
         Math.max(MAX_FLUSH_INTERVAL_NANOS, capacityController.estimateBatchNanos());
     long intervalNanos =
-        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(maxIntervalNanos, queuedNanos / 3));
+        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(maxIntervalNanos, queuedNanos / 2));
     long delayNanos = flushNanos + intervalNanos - System.nanoTime();
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);

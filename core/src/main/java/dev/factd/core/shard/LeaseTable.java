@@ -100,7 +100,7 @@ final class LeaseTable {
       workersWithGrants.add(worker);
     }
     worker.unsentLeases.addLeases(message);
-    worker.hasUnsentPriority |= message.getPriority() > 0;
+    worker.unsentPriority = Math.max(worker.unsentPriority, message.getPriority());
     worker.leases.put(lease.counter, lease);
     worker.leasedBytes += lease.attachedBytes;
     leases.put(lease.counter, lease);
@@ -115,7 +115,7 @@ final class LeaseTable {
   }
 
   void sendGrants() {
-    workersWithGrants.forEach(worker -> worker.sendLeases(leader.shard, leader.term));
+    workersWithGrants.forEach(worker -> worker.sendLeases(leader.shard, leader.term, leader.getFlushIntervalNanos()));
     workersWithGrants.clear();
   }
 

@@ -21,8 +21,8 @@ final class WorkerLink {
 
   final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
 
-  /** One of {@code unsentLeases} has a priority above 0. */
-  boolean hasUnsentPriority;
+  /** The highest priority among {@code unsentLeases}. */
+  int unsentPriority;
 
   /** The size of the inputs attached to {@code leases}. */
   long leasedBytes;
@@ -68,13 +68,19 @@ final class WorkerLink {
     }
   }
 
-  void sendLeases(int shard, long term) {
+  void sendLeases(int shard, long term, long flushIntervalNanos) {
     if (unsentLeases.getLeasesCount() > 0) {
+      long delayNanos =
+          switch (unsentPriority) {
+            case Task.AWAITED -> 0;
+            case Task.RECENTLY_READ -> flushIntervalNanos;
+            default -> Math.max(LEASE_DELAY_NANOS, flushIntervalNanos);
+          };
       session.sink.sendDeferrableResponse(
           WorkResponse.newBuilder().addLeases(unsentLeases.setShard(shard).setTerm(term)).build(),
-          hasUnsentPriority ? 0 : LEASE_DELAY_NANOS);
+          delayNanos);
       unsentLeases.clear();
-      hasUnsentPriority = false;
+      unsentPriority = Task.NORMAL;
     }
   }
 }
