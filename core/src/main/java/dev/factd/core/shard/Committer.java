@@ -155,6 +155,9 @@ final class Committer {
     }
     long computeNanos = 1000 * Math.clamp(result.getComputeMicros(), 0, MAX_COMPUTE_MICROS);
     task.function.recordComputeTime(computeNanos);
+    if (task.priority == Task.NORMAL) {
+      task.function.recordTurnaround(Math.max(0, leader.getTickNanos() - lease.grantedNanos));
+    }
     FactRecord stored =
         task.record != null ? task.record : Objects.requireNonNull(leader.log.getLatest(task.hash));
     if (leader.store.isCurrent(stored, task.lane.cause)) {

@@ -52,6 +52,9 @@ final class FunctionState {
   /** A moving average of the compute time. */
   long typicalNanos;
 
+  /** A moving average of the time from a lease without a priority to its result. */
+  long turnaroundNanos;
+
   FunctionState(int id, String name, long hash) {
     this.id = id;
     this.name = name;
@@ -119,6 +122,10 @@ final class FunctionState {
     if (available.size() > 1) {
       available.add(available.remove());
     }
+  }
+
+  void recordTurnaround(long nanos) {
+    turnaroundNanos += (nanos - turnaroundNanos) / 16;
   }
 
   void recordComputeTime(long nanos) {

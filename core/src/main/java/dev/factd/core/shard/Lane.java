@@ -74,7 +74,10 @@ final class Lane {
   long requiredNanos;
 
   /** When the root leader will publish the next change of the cause, if {@code hasDeadline}. */
-  long deadlineNanos;
+  private long deadlineNanos;
+
+  /** Bounds the part of a window in which no lease is granted because of queueing delays. */
+  private long maxMarginNanos;
 
   boolean hasDeadline;
 
@@ -84,6 +87,12 @@ final class Lane {
 
   boolean isEmpty() {
     return levels.isEmpty();
+  }
+
+  void setDeadline(long remainingNanos, long now) {
+    hasDeadline = true;
+    deadlineNanos = now + remainingNanos;
+    maxMarginNanos = remainingNanos / 8;
   }
 
   Position findPosition(FactRecord record, FunctionState function) {
@@ -151,11 +160,16 @@ final class Lane {
     return null;
   }
 
-  private boolean canFinish(FunctionState function, long now) {
+  /** Whether a lease granted now would probably return before the cause changes again. */
+  boolean canFinish(FunctionState function, long now) {
+    if (!hasDeadline) {
+      return true;
+    }
     long remainingNanos = deadlineNanos - now;
+    // The change itself reaches this leader after the deadline, so the margin extends both ways.
+    long marginNanos = Math.min(function.turnaroundNanos * 3 / 4, maxMarginNanos);
     // A function slower than half a window starts anyway: its rejections lengthen the window.
-    return !hasDeadline
-        || remainingNanos < 0
-        || remainingNanos > Math.min(function.typicalNanos, FunctionState.SLOW_NANOS);
+    long computeNanos = Math.min(function.typicalNanos, FunctionState.SLOW_NANOS);
+    return remainingNanos < -marginNanos || remainingNanos > Math.max(marginNanos, computeNanos);
   }
 }

@@ -7,7 +7,9 @@ import dev.factd.core.wire.RepairReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class RepairQueue {
 
   // Tasks that other tasks wait for, or that have already had their turn.
   private final Lane demanded = new Lane(Lane.UNKNOWN_CAUSE);
+
+  // Demanded tasks whose cause is about to change again. They stay QUEUED.
+  private final List<Task> postponedTasks = new ArrayList<>();
 
   // Causes whose dependents are still being found, in no order.
   private final LongOpenHashSet fillingCauses = new LongOpenHashSet();
@@ -92,13 +97,27 @@ final class RepairQueue {
       task = recentlyRead.pollTask(Task.RECENTLY_READ, now);
     }
     if (task == null && !demanded.isEmpty()) {
-      task = demanded.pollTask(Task.NORMAL, now);
+      task = pollDemanded(now);
     }
     if (task == null && mayUseLanes) {
       task = pollLanes(now);
     }
     pollCount += task == null ? 0 : 1;
     return task;
+  }
+
+  private @Nullable Task pollDemanded(long now) {
+    Task task = demanded.pollTask(Task.NORMAL, now);
+    while (task != null && !task.lane.canFinish(task.function, now)) {
+      postponedTasks.add(task);
+      task = demanded.pollTask(Task.NORMAL, now);
+    }
+    return task;
+  }
+
+  void requeuePostponedTasks() {
+    postponedTasks.reversed().forEach(task -> demanded.addTask(task, true));
+    postponedTasks.clear();
   }
 
   private @Nullable Task pollLanes(long now) {
@@ -159,8 +178,7 @@ final class RepairQueue {
             (cause, remainingNanos) -> {
               Lane lane = lanes.get((long) cause);
               if (lane != null) {
-                lane.hasDeadline = true;
-                lane.deadlineNanos = now + remainingNanos;
+                lane.setDeadline(remainingNanos, now);
               }
             });
   }

@@ -38,6 +38,7 @@ final class Scheduler {
     long limit = Math.max(MIN_WAITING_LIMIT, 4 * leader.workers.getTotalCapacity());
     waitBudget = Math.max(MIN_WAITS_PER_TICK, limit - leader.tasks.getHintWaitCount());
     mayRequest = true;
+    leader.queue.requeuePostponedTasks();
     requestGrants();
   }
 
