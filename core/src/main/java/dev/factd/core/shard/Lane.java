@@ -25,7 +25,7 @@ final class Lane {
   /**
    * Older changes come first, so that churn starves no fact; then inputs before their dependents.
    *
-   * @param generation how often the cause had changed again when the fact went stale
+   * @param generation the cause's version when the fact went stale, or 0 before it was churning
    * @param family equal, on every shard, for facts with the same first input fact. Under churn, a
    *     window then repairs that input once for all of them.
    */
@@ -81,6 +81,9 @@ final class Lane {
 
   boolean hasDeadline;
 
+  /** Null until another shard has reported its position. */
+  private @Nullable PeerPositions peerPositions;
+
   Lane(long cause) {
     this.cause = cause;
   }
@@ -93,6 +96,30 @@ final class Lane {
     hasDeadline = true;
     deadlineNanos = now + remainingNanos;
     maxMarginNanos = remainingNanos / 8;
+  }
+
+  /** Whether this lane keeps in step with those of the other shards. */
+  boolean isSynchronized() {
+    return isChurning && hasDeadline && taskCount >= MIN_DIVIDED_TASK_COUNT && !levels.isEmpty();
+  }
+
+  /** Returns the next task's position, without the function id, which differs between shards. */
+  long getSharedPosition() {
+    Position next = levels.firstKey();
+    return (next.generation() << 8 | Math.min(next.depth(), 0xff)) << FAMILY_BITS | next.family();
+  }
+
+  void recordPeerPosition(long position, long now) {
+    if (peerPositions == null) {
+      peerPositions = new PeerPositions(now);
+    }
+    peerPositions.addSample(position);
+  }
+
+  boolean isAheadOfPeers(long now) {
+    return peerPositions != null
+        && isSynchronized()
+        && peerPositions.isAhead(getSharedPosition(), now);
   }
 
   Position findPosition(FactRecord record, FunctionState function) {

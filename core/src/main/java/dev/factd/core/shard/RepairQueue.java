@@ -4,6 +4,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.CauseProgress;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
@@ -37,6 +38,9 @@ final class RepairQueue {
 
   // Causes whose dependents are still being found, in no order.
   private final LongOpenHashSet fillingCauses = new LongOpenHashSet();
+
+  // The churning lane that had the last turn.
+  private @Nullable Lane reportedLane;
   private long pollCount;
   private long reportCount;
 
@@ -133,7 +137,9 @@ final class RepairQueue {
       }
       // A deeper task would only wait for inputs that are not yet queued.
       boolean mustWait = fillingCauses.contains(lane.cause) && lane.isNextTaskDeep();
-      Task task = mustWait ? null : lane.pollTask(getTurnPriority(), now);
+      Task task =
+          mustWait || lane.isAheadOfPeers(now) ? null : lane.pollTask(getTurnPriority(), now);
+      reportedLane = lane.isChurning ? lane : reportedLane;
       lane.isInRotation = !lane.isEmpty();
       if (lane.isInRotation) {
         rotation.add(lane);
@@ -145,6 +151,22 @@ final class RepairQueue {
     return null;
   }
 
+  /** Tells the receiver of {@code message} this shard's position in a churning lane. */
+  void attachPosition(ShardMessage.Builder message) {
+    if (reportedLane != null && reportedLane.isSynchronized()) {
+      message
+          .setChurningKeyHash(reportedLane.cause)
+          .setLanePosition(reportedLane.getSharedPosition());
+    }
+  }
+
+  void receivePosition(ShardMessage message, long now) {
+    Lane lane = lanes.get(message.getChurningKeyHash());
+    if (lane != null) {
+      lane.recordPeerPosition(message.getLanePosition(), now);
+    }
+  }
+
   void setFilling(long cause, boolean isFilling) {
     if (isFilling) {
       fillingCauses.add(cause);
@@ -153,11 +175,13 @@ final class RepairQueue {
     }
   }
 
-  void recordChange(long keyHash) {
+  void recordChange(long keyHash, long version) {
     Lane lane = lanes.getAndMoveToFirst(keyHash);
     if (lane != null) {
       lane.isChurning = lane.hasSeenChange && lane.taskCount > 0;
-      lane.generation += lane.isChurning ? 1 : 0;
+      if (lane.isChurning) {
+        lane.generation = Math.max(lane.generation, version);
+      }
       lane.hasSeenChange = true;
       lane.hasDeadline = false;
       lane.committedDepth = 0;

@@ -203,6 +203,7 @@ public final class ShardLeader {
   }
 
   public void receiveMessage(ShardMessage message) {
+    queue.receivePosition(message, tickNanos);
     inputs.receiveUpdates(message);
     message.getProbesList().forEach(cycles::receiveProbe);
     if (message.getWatchesCount() > 0) {

@@ -51,6 +51,7 @@ final class ShardMail {
 
   private void flushDrafts() {
     for (ShardMessage.Builder draft : drafts.values()) {
+      leader.queue.attachPosition(draft);
       leader.replica.host.sendToLeader(
           LeaderDirectory.getGroupId(draft.getTargetShard()),
           PeerMessage.newBuilder().setShardMessage(draft).build());

@@ -170,7 +170,7 @@ final class StaleFinder {
     boolean isSmall = job.changedHashes.length <= MAX_LANES_PER_REVISION;
     leader.queue.setFilling(job.cause, false);
     job.cause = isSmall ? keyHash : Lane.BULK_CAUSE;
-    leader.queue.recordChange(keyHash);
+    leader.queue.recordChange(keyHash, leader.evidence.getVersion(keyHash));
     if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {
       leader.workers.onFunctionChange(keyHash);
       startScan();
