@@ -119,6 +119,11 @@ final class RepairQueue {
     return task;
   }
 
+  /** See {@link Lane#collectNextTasks}. {@code task} has no priority, and was polled last. */
+  void collectNextTasks(Task task, int count, List<Task> output) {
+    (task.isDemanded ? demanded : task.lane).collectNextTasks(task, count, output);
+  }
+
   void requeuePostponedTasks() {
     postponedTasks.reversed().forEach(task -> demanded.addTask(task, true));
     postponedTasks.clear();

@@ -19,8 +19,6 @@ final class Scheduler {
   private static final int MIN_WAITS_PER_TICK = 64;
   private static final int MIN_WAITING_LIMIT = 2048;
 
-  // The inputs of the last run are only a guess: the next run may not read the one that is stale.
-  private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ShardLeader leader;
 
@@ -143,8 +141,8 @@ final class Scheduler {
   private void loadRecords(Task task) {
     List<Task> batch = new ArrayList<>(LOAD_BATCH_SIZE);
     batch.add(task);
-    if (task.priority == Task.NORMAL && !task.isDemanded) {
-      task.lane.collectNextTasks(task, LOAD_BATCH_SIZE - 1, batch);
+    if (task.priority == Task.NORMAL) {
+      leader.queue.collectNextTasks(task, LOAD_BATCH_SIZE - 1, batch);
     }
     LongArrayList hashes = new LongArrayList(batch.size());
     batch.forEach(member -> hashes.add(member.hash));
@@ -197,14 +195,7 @@ final class Scheduler {
     } else if (required != null) {
       leader.cycles.scheduleProbe(task);
     } else {
-      leader.tasks.countHintWait(task);
-      leader.tasks.setTimer(
-          task,
-          HINT_TIMEOUT_NANOS,
-          () -> {
-            task.ignoresHints = true;
-            leader.tasks.wake(task);
-          });
+      leader.tasks.startHintWait(task, now);
     }
     return null;
   }

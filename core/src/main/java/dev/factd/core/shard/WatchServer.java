@@ -15,7 +15,11 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class WatchServer {
   private static final long REGISTRATION_NANOS = 3 * InputResolver.REFRESH_NANOS;
   private static final int MAX_DEFERRED_COUNT = 4096;
+  private static final int BATCH_SIZE = 16;
 
   private static final class Registration {
     final byte[] key;
@@ -40,6 +45,8 @@ final class WatchServer {
     }
   }
 
+  private record Request(long hash, byte[] key, int shard, WatchRequest message) {}
+
   private final ShardLeader leader;
   // The receiver lacks this shard's dictionary.
   private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
@@ -48,6 +55,10 @@ final class WatchServer {
   private final Long2ObjectLinkedOpenHashMap<Registration> registrations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final LongLinkedOpenHashSet changedHashes = new LongLinkedOpenHashSet();
+
+  // In a large cluster a message has few requests. Those of several messages are answered together,
+  // so that their cache misses overlap.
+  private final List<Request> requests = new ArrayList<>();
 
   // Requests from leaders whose evidence table is ahead. They would reject this node's answer.
   private final ArrayDeque<ShardMessage> deferred = new ArrayDeque<>();
@@ -63,20 +74,38 @@ final class WatchServer {
       }
       return;
     }
+    if (requests.isEmpty()) {
+      leader.execute(this::answerRequests);
+    }
     for (WatchRequest request : message.getWatchesList()) {
       byte[] key = request.getKey().toByteArray();
-      long hash = KeyHash.of(KeyHash.FACT, key);
-      Registration registration = registrations.getAndMoveToLast(hash);
-      // The watchers of another key with this hash get its status when they repeat their requests.
-      if (registration == null || !Arrays.equals(registration.key, key)) {
-        registration = new Registration(key);
-        registrations.put(hash, registration);
-      }
-      registration.shards.add(message.getSourceShard());
-      registration.priority = Math.max(registration.priority, request.getPriority());
-      registration.refreshedNanos = leader.getTickNanos();
-      sendStatus(hash, registration, new int[] {message.getSourceShard()}, request.getPart());
+      requests.add(
+          new Request(KeyHash.of(KeyHash.FACT, key), key, message.getSourceShard(), request));
     }
+  }
+
+  private void answerRequests() {
+    for (List<Request> batch : Lists.partition(requests, BATCH_SIZE)) {
+      LongArrayList hashes = new LongArrayList(batch.size());
+      batch.forEach(request -> hashes.add(request.hash()));
+      leader.store.prefetchVersions(leader.log.getAllLatest(hashes));
+      batch.forEach(this::answerRequest);
+    }
+    requests.clear();
+  }
+
+  private void answerRequest(Request request) {
+    Registration registration = registrations.getAndMoveToLast(request.hash());
+    // The watchers of another key with this hash get its status when they repeat their requests.
+    if (registration == null || !Arrays.equals(registration.key, request.key())) {
+      registration = new Registration(request.key());
+      registrations.put(request.hash(), registration);
+    }
+    registration.shards.add(request.shard());
+    registration.priority = Math.max(registration.priority, request.message().getPriority());
+    registration.refreshedNanos = leader.getTickNanos();
+    sendStatus(
+        request.hash(), registration, new int[] {request.shard()}, request.message().getPart());
   }
 
   /** Whether a lookup waits for a dependent of the fact. */
@@ -129,8 +158,7 @@ final class WatchServer {
         update.setStatus(InputStatus.INPUT_STATUS_PENDING);
       } else if (record == null) {
         update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED);
-      } else if (leader.store.findCurrent(hash, registration.key) != null) {
-        // Not isCurrent: this leader may be deposed, and lack a sweep whose tombstones are dropped.
+      } else if (leader.store.isCurrent(record) && !leader.store.lacksSweep()) {
         if (attachSegments(record, registration, part, update, draft)) {
           update
               .setStatus(InputStatus.INPUT_STATUS_VALID)
