@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * What the replicas of one node share.
  *
+ * @param chunkPermits bounds the snapshot chunks that are on their way to this node
  * @param earlySnapshotPermit lets one replica at a time write a snapshot that is not urgent
  * @param backgroundThreads an unbounded pool for work that blocks
  */
@@ -20,6 +21,7 @@ record NodeContext(
     PeerTransport transport,
     RaftSettings settings,
     SnapshotThrottle snapshotThrottle,
+    Semaphore chunkPermits,
     Semaphore earlySnapshotPermit,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
@@ -30,6 +32,7 @@ record NodeContext(
         transport,
         settings.withTrustedDisk(false).withSurvivors(Set.of()),
         snapshotThrottle,
+        chunkPermits,
         earlySnapshotPermit,
         backgroundThreads,
         fatalErrorHandler);

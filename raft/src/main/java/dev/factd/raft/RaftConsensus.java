@@ -35,6 +35,9 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
   private static final int THROTTLE_PERIODS_PER_SECOND = 20;
 
+  // On a link slower than snapshotBytesPerSecond, lookups queue behind the chunks in flight.
+  private static final int MAX_CHUNKS_IN_FLIGHT = 3;
+
   static {
     // SOFAJRaft sizes its process-wide pools from these when its classes load. The pools have no
     // queue, and a rejected task is a lost wake-up, so they must be able to grow.
@@ -84,6 +87,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             settings,
             new ThroughputSnapshotThrottle(
                 settings.snapshotBytesPerSecond(), THROTTLE_PERIODS_PER_SECOND),
+            new Semaphore(MAX_CHUNKS_IN_FLIGHT, true),
             new Semaphore(1),
             backgroundThreads,
             fatalErrorHandler);

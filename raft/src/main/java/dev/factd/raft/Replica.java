@@ -1,5 +1,7 @@
 package dev.factd.raft;
 
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
@@ -227,8 +229,16 @@ final class Replica {
           context.nodeId(),
           disk,
           storage.snapshots(),
-          channel::fetchChunk,
+          this::fetchChunk,
           context.snapshotThrottle());
+    }
+
+    private CompletableFuture<ByteBuffer> fetchChunk(
+        int nodeId, long index, long offset, int maxBytes) {
+      context.chunkPermits().acquireUninterruptibly();
+      return channel
+          .fetchChunk(nodeId, index, offset, maxBytes)
+          .whenComplete((_, _) -> context.chunkPermits().release());
     }
 
     @Override

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotDownload extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 512 << 10;
   private static final int THROTTLE_POLL_MILLIS = 5;
 
   /** Reads a part of a snapshot file on another node. */
