@@ -21,6 +21,7 @@ final class Lane {
   // A smaller lane is not divided into families.
   private static final int MIN_DIVIDED_TASK_COUNT = 256;
   private static final int FAMILY_BITS = 5;
+  private static final int MIN_HINT_WAIT_LIMIT = 768;
 
   /**
    * Older changes come first, so that churn starves no fact; then inputs before their dependents.
@@ -57,6 +58,9 @@ final class Lane {
 
   /** Tasks that are QUEUED or LEASED. */
   int runningCount;
+
+  /** Tasks that wait only for their hints. */
+  int hintWaitCount;
 
   boolean isInRotation;
   long turnCount;
@@ -116,10 +120,15 @@ final class Lane {
     peerPositions.addSample(position);
   }
 
+  /**
+   * Whether starting more tasks would demand inputs that other shards need in another window.
+   * Starting a task that then waits takes no time, so their number is bounded too.
+   */
   boolean isAheadOfPeers(long now) {
-    return peerPositions != null
-        && isSynchronized()
-        && peerPositions.isAhead(getSharedPosition(), now);
+    return (isChurning && hintWaitCount >= Math.max(MIN_HINT_WAIT_LIMIT, taskCount >> FAMILY_BITS))
+        || (peerPositions != null
+            && isSynchronized()
+            && peerPositions.isAhead(getSharedPosition(), now));
   }
 
   Position findPosition(FactRecord record, FunctionState function) {

@@ -105,7 +105,10 @@ final class TaskTable {
   }
 
   void setState(Task task, Task.State state) {
-    hintWaitCount -= task.isWaitingForHints ? 1 : 0;
+    if (task.isWaitingForHints) {
+      hintWaitCount--;
+      task.lane.hintWaitCount--;
+    }
     task.enterState(state);
   }
 
@@ -113,6 +116,7 @@ final class TaskTable {
   void startHintWait(Task task, long now) {
     task.isWaitingForHints = true;
     hintWaitCount++;
+    task.lane.hintWaitCount++;
     hintWaits.add(new HintWait(now + HINT_TIMEOUT_NANOS, task, task.timerGeneration));
   }
 
