@@ -1,7 +1,5 @@
 package dev.factd.raft;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
@@ -22,6 +20,8 @@ import dev.factd.raft.storage.Disk;
 import dev.factd.raft.storage.FileSnapshotStorage;
 import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -397,7 +397,9 @@ final class Dispatcher {
             : capacityController.updateCapacity(cluster.getTopology().getShardsCount());
     if (Math.abs(newCapacity - capacity) > capacity * CAPACITY_TOLERANCE) {
       capacity = newCapacity;
-      streams.getStreams().forEach(stream -> stream.updateCapacity(newCapacity, queue.hasIdleSlot()));
+      streams
+          .getStreams()
+          .forEach(stream -> stream.updateCapacity(newCapacity, queue.hasIdleSlot()));
     }
   }
 

@@ -115,7 +115,8 @@ final class LeaseTable {
   }
 
   void sendGrants() {
-    workersWithGrants.forEach(worker -> worker.sendLeases(leader.shard, leader.term, leader.getFlushIntervalNanos()));
+    workersWithGrants.forEach(
+        worker -> worker.sendLeases(leader.shard, leader.term, leader.getFlushIntervalNanos()));
     workersWithGrants.clear();
   }
 

@@ -6,7 +6,6 @@ import dev.factd.core.fact.InputRef;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,6 @@ final class Scheduler {
   private static final int LOAD_BATCH_SIZE = 16;
   private static final int MIN_WAITS_PER_TICK = 64;
   private static final int MIN_WAITING_LIMIT = 2048;
-
 
   private final ShardLeader leader;
 

@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
@@ -13,14 +14,13 @@ import dev.factd.core.wire.WatchRequest;
 import dev.factd.core.wire.WatchUpdate;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
