@@ -45,7 +45,7 @@ final class WatchServer {
     }
   }
 
-  private record Request(long hash, byte[] key, int shard, WatchRequest message) {}
+  private record Request(long hash, int shard, WatchRequest message) {}
 
   private final ShardLeader leader;
   // The receiver lacks this shard's dictionary.
@@ -78,9 +78,8 @@ final class WatchServer {
       leader.execute(this::answerRequests);
     }
     for (WatchRequest request : message.getWatchesList()) {
-      byte[] key = request.getKey().toByteArray();
-      requests.add(
-          new Request(KeyHash.of(KeyHash.FACT, key), key, message.getSourceShard(), request));
+      long hash = KeyHash.of(KeyHash.FACT, request.getKey().toByteArray());
+      requests.add(new Request(hash, message.getSourceShard(), request));
     }
   }
 
@@ -95,10 +94,11 @@ final class WatchServer {
   }
 
   private void answerRequest(Request request) {
+    byte[] key = request.message().getKey().toByteArray();
     Registration registration = registrations.getAndMoveToLast(request.hash());
     // The watchers of another key with this hash get its status when they repeat their requests.
-    if (registration == null || !Arrays.equals(registration.key, request.key())) {
-      registration = new Registration(request.key());
+    if (registration == null || !Arrays.equals(registration.key, key)) {
+      registration = new Registration(key);
       registrations.put(request.hash(), registration);
     }
     registration.shards.add(request.shard());
