@@ -7,8 +7,6 @@ import dev.factd.client.internal.PeriodicTask;
 import dev.factd.client.internal.StreamSet;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
-import dev.factd.protocol.Outcome;
-import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
@@ -18,16 +16,13 @@ import dev.factd.protocol.WorkerHello;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +42,6 @@ final class Dispatcher {
   /** A lease that waits longer for a slot is released, so that another worker can run it. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   /** A smaller relative change of the capacity is not worth telling the nodes. */
   private static final double CAPACITY_TOLERANCE = 0.15;
 
@@ -56,17 +49,12 @@ final class Dispatcher {
   private final WorkerHello hello;
   private final int slotCount;
   private final TaskQueue queue;
-  private final @Nullable Consumer<Attempt> listener;
   private final CapacityController capacityController;
   private final StreamSet<WorkStream> streams;
   private final PeriodicTask tickTask;
   private final Queue<Task> computedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
-  private final Map<Task.Id, Task> tasks = new HashMap<>();
-  private final ShardLeaders leaders;
-
-  /** Commits that must go to their shard's current leader. */
-  private final List<Task> unroutedTasks = new ArrayList<>();
+  private final HeldLeases leases;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long flushNanos = System.nanoTime();
@@ -77,7 +65,6 @@ final class Dispatcher {
   private boolean isSaturated;
 
   private boolean isDraining;
-  private boolean isStopped;
 
   Dispatcher(
       Cluster cluster,
@@ -89,10 +76,9 @@ final class Dispatcher {
     this.hello = hello;
     this.slotCount = slotCount;
     this.queue = queue;
-    this.listener = listener;
-    leaders = new ShardLeaders(cluster, this::abandonEarlierTerms);
     capacityController = new CapacityController(slotCount);
     streams = new StreamSet<>(cluster, this::openStream, this::stop);
+    leases = new HeldLeases(cluster, hello, queue, streams, capacityController, listener);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
   }
 
@@ -120,8 +106,8 @@ final class Dispatcher {
         cluster.execute(
             () -> {
               task.pendingRead = response;
-              if (isVoid(task)) {
-                abortRead(task);
+              if (leases.isVoid(task)) {
+                task.abortRead();
               } else {
                 task.grantingStream.addRead(request);
                 // Runs after the reads that other slots have already queued.
@@ -142,29 +128,22 @@ final class Dispatcher {
   }
 
   void handleResponse(WorkStream stream, WorkResponse response) {
-    if (isStopped) {
+    if (leases.isStopped()) {
       return;
     }
     long nowNanos = System.nanoTime();
-    for (OutcomeBatch batch : response.getOutcomesList()) {
-      for (int index = 0; index < batch.getCountersCount(); index++) {
-        Task task =
-            tasks.get(new Task.Id(batch.getShard(), batch.getTerm(), batch.getCounters(index)));
-        if (task != null && stream.equals(task.resultStream)) {
-          handleOutcome(task, batch.getOutcomes(index), batch.getVersions(index), nowNanos);
-        }
-      }
-    }
+    response.getOutcomesList().forEach(batch -> leases.handleOutcomes(stream, batch, nowNanos));
     for (ReadResponse read : response.getReadsList()) {
-      Task task = tasks.get(new Task.Id(read.getShard(), read.getTerm(), read.getCounter()));
+      Task task = leases.findTask(new Task.Id(read.getShard(), read.getTerm(), read.getCounter()));
       if (task != null) {
-        completeRead(task, read);
+        task.completeRead(read);
       }
     }
     response.getLeasesList().forEach(batch -> acceptLeases(stream, batch, nowNanos));
     for (Promotion promotion : response.getPromotionsList()) {
       Task task =
-          tasks.get(new Task.Id(promotion.getShard(), promotion.getTerm(), promotion.getCounter()));
+          leases.findTask(
+              new Task.Id(promotion.getShard(), promotion.getTerm(), promotion.getCounter()));
       if (task != null && !queue.promoteTask(task)) {
         flushUrgentResult(task);
       }
@@ -173,7 +152,7 @@ final class Dispatcher {
 
   void handleStreamEnd(WorkStream stream, Status status) {
     streams.removeStream(stream, status);
-    abandonVoidTasks(task -> stream.equals(task.resultStream));
+    leases.abandonVoidTasks(task -> stream.equals(task.resultStream));
   }
 
   private WorkStream openStream(NodeConnection node) {
@@ -186,53 +165,17 @@ final class Dispatcher {
     for (Lease lease : batch.getLeasesList()) {
       Task task = new Task(batch, lease, stream, nowNanos);
       task.computedCountAtReceipt = computedCount;
-      tasks.put(task.id, task);
+      leases.addTask(task);
       newTasks.add(task);
     }
-    stream.leaseCount += newTasks.size();
     capacityController.addLeases(batch.getShard(), newTasks.size(), batch.getSerializedSize());
     tickTask.start();
-    leaders.recordLeader(batch.getShard(), batch.getTerm(), stream.getNode());
-    if (batch.getTerm() < leaders.getTerm(batch.getShard())) {
-      newTasks.forEach(this::finishWithoutOutcome);
+    if (!leases.recordLeader(batch, stream)) {
+      newTasks.forEach(leases::finishWithoutOutcome);
     } else if (isDraining) {
       releaseTasks(newTasks);
     } else {
       queue.addTasks(newTasks);
-    }
-  }
-
-  private boolean isVoid(Task task) {
-    return isStopped
-        || !task.grantingStream.isOpen()
-        || task.id.term() < leaders.getTerm(task.id.shard());
-  }
-
-  private void abandonEarlierTerms(int shard, long term) {
-    abandonVoidTasks(
-        task -> task.resultStream != null && task.id.shard() == shard && task.id.term() < term);
-  }
-
-  /** Drops void leases, aborts their reads, and retries results whose outcome will not arrive. */
-  private void abandonVoidTasks(Predicate<Task> isOutcomeLost) {
-    queue.removeTasks(this::isVoid).forEach(this::finishWithoutOutcome);
-    for (Task task : List.copyOf(tasks.values())) {
-      if (isOutcomeLost.test(task)) {
-        rerouteResult(task);
-      } else if (isVoid(task)) {
-        abortRead(task);
-      }
-    }
-  }
-
-  private static void abortRead(Task task) {
-    completeRead(task, ReadResponse.getDefaultInstance());
-  }
-
-  private static void completeRead(Task task, ReadResponse response) {
-    if (task.pendingRead != null) {
-      task.pendingRead.complete(response);
-      task.pendingRead = null;
     }
   }
 
@@ -266,16 +209,16 @@ final class Dispatcher {
 
   private void collectResults() {
     for (Task task = computedTasks.poll();
-        task != null && !isStopped;
+        task != null && !leases.isStopped();
         task = computedTasks.poll()) {
       computedCount++;
       capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
       if (task.kind == Attempt.Kind.ABORTED) {
-        finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
-      } else if (isVoid(task)) {
-        rerouteResult(task);
+        leases.finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
+      } else if (leases.isVoid(task)) {
+        leases.rerouteResult(task);
       } else {
-        sendResult(task, task.grantingStream);
+        leases.sendResult(task, task.grantingStream);
       }
     }
     if (isSaturated) {
@@ -283,87 +226,20 @@ final class Dispatcher {
     }
   }
 
-  private void sendResult(Task task, WorkStream stream) {
-    if (task.sentNanos == 0) {
-      task.sentNanos = System.nanoTime();
-    } else {
-      task.result = task.result.toBuilder().setIsRetry(true).build();
-    }
-    task.resultStream = stream;
-    stream.addResult(task.id, task.result);
-  }
-
   private void releaseTasks(List<Task> unstartedTasks) {
     for (Task task : unstartedTasks) {
       task.kind = Attempt.Kind.RELEASE;
       task.result = task.createResult(ResultKind.RESULT_KIND_RELEASE).build();
-      sendResult(task, task.grantingStream);
+      leases.sendResult(task, task.grantingStream);
     }
     streams.getStreams().forEach(WorkStream::flush);
-  }
-
-  /** Only a commit needs a verdict; any other result has no effect once its lease is void. */
-  private void rerouteResult(Task task) {
-    task.resultStream = null;
-    if (task.kind == Attempt.Kind.COMMIT) {
-      task.rerouteNanos = task.rerouteNanos == 0 ? System.nanoTime() : task.rerouteNanos;
-      unroutedTasks.add(task);
-    } else {
-      finishWithoutOutcome(task);
-    }
-  }
-
-  private void routeResults(long nowNanos) {
-    unroutedTasks.removeIf(
-        task -> {
-          WorkStream stream = streams.findStream(leaders.findLeader(task.id.shard()));
-          boolean isExpired = nowNanos - task.rerouteNanos > RETRY_TIMEOUT_NANOS;
-          if (isExpired) {
-            finishWithoutOutcome(task);
-          } else if (stream != null) {
-            sendResult(task, stream);
-          }
-          return isExpired || stream != null;
-        });
-    streams.getStreams().forEach(WorkStream::flush);
-  }
-
-  private void handleOutcome(Task task, Outcome outcome, long version, long nowNanos) {
-    // The new leader can resolve UNKNOWN, and NOT_LEADER says nothing about an earlier attempt.
-    if (outcome
-        == (task.result.getIsRetry() ? Outcome.OUTCOME_NOT_LEADER : Outcome.OUTCOME_UNKNOWN)) {
-      rerouteResult(task);
-    } else {
-      finishTask(task, outcome, version, nowNanos);
-    }
-  }
-
-  private void finishWithoutOutcome(Task task) {
-    finishTask(
-        task, task.sentNanos == 0 ? Outcome.OUTCOME_UNSPECIFIED : Outcome.OUTCOME_UNKNOWN, 0, 0);
-  }
-
-  private void finishTask(Task task, Outcome outcome, long version, long outcomeNanos) {
-    if (tasks.remove(task.id) == null) {
-      return;
-    }
-    task.grantingStream.leaseCount--;
-    capacityController.removeLease(task.id.shard());
-    if (listener != null) {
-      String function = hello.getFunctions(task.lease.getFunctionIndex()).getFunction();
-      try {
-        listener.accept(task.createAttempt(function, outcome, version, outcomeNanos));
-      } catch (RuntimeException e) {
-        LOGGER.warn("The attempt listener threw for key '{}'", task.lease.getKey(), e);
-      }
-    }
   }
 
   private boolean tick() {
-    if (isDraining && tasks.isEmpty()) {
+    if (isDraining && leases.isEmpty()) {
       stop(null);
     }
-    if (isStopped) {
+    if (leases.isStopped()) {
       return false;
     }
     long nowNanos = System.nanoTime();
@@ -375,17 +251,13 @@ final class Dispatcher {
     // The capacity goes first, or the server would grant the released leases here again.
     updateCapacity();
     releaseTasks(overdueTasks);
-    if (!unroutedTasks.isEmpty()
-        || streams.getStreams().stream().anyMatch(stream -> stream.isStalled(nowNanos))) {
-      leaders.pollTopology();
-      routeResults(nowNanos);
-    }
+    leases.retryResults(nowNanos);
     streams.getStreams().forEach(stream -> stream.sendHeartbeatIfDue(nowNanos));
-    if (tasks.isEmpty()) {
+    if (leases.isEmpty()) {
       // Returns to the even capacity, because the last interval's peaks are now cleared.
       updateCapacity();
     }
-    return !tasks.isEmpty() || isDraining || isSaturated;
+    return !leases.isEmpty() || isDraining || isSaturated;
   }
 
   private void updateCapacity() {
@@ -404,20 +276,10 @@ final class Dispatcher {
   }
 
   private void stop(@Nullable FactdException failure) {
-    if (isStopped) {
+    if (leases.isStopped()) {
       return;
     }
-    isStopped = true;
-    unroutedTasks.clear();
-    queue.removeTasks(task -> true).forEach(this::finishWithoutOutcome);
-    for (Task task : List.copyOf(tasks.values())) {
-      abortRead(task);
-      task.resultStream = null;
-      if (task.sentNanos == 0) {
-        task.kind = Attempt.Kind.ABORTED;
-      }
-      finishWithoutOutcome(task);
-    }
+    leases.stop();
     streams.close(
         () -> {
           cluster.close();

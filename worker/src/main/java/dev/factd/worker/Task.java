@@ -60,6 +60,17 @@ final class Task {
         .setKind(resultKind);
   }
 
+  void completeRead(ReadResponse response) {
+    if (pendingRead != null) {
+      pendingRead.complete(response);
+      pendingRead = null;
+    }
+  }
+
+  void abortRead() {
+    completeRead(ReadResponse.getDefaultInstance());
+  }
+
   boolean isUrgent() {
     return isPromoted || lease.getPriority() >= TaskQueue.HIGHEST_PRIORITY;
   }
