@@ -96,8 +96,87 @@ Each column has different machines, so the slower plain storms of the last one m
 - **Shards.** On the same 6 servers, peak commits were 237,000/s with 2 shards a node and 307,000/s with 4, and lookups 2.8 and 2.9 million/s.
   The first two columns agree. The default became 4, and then 3 for the sake of one machine ([scheduling.md](scheduling.md)). Neither 3 nor more than 4
   were measured on separate machines.
-- **One machine.** The only attempt, at `956e052`, shared its 32 vCPUs with other test runs (load average up to 374). It had loaded 25.6 million facts
-  after 600 s and was stopped. It gives no figure.
+
+## One machine, 40 million facts: 80 JVMs, not the data
+
+`fulwood.json` took twice as long for a storm as `fulwood-small.json`. The files differ in the graph, the nodes and the worker
+processes, so those were varied apart: one run each at `05bdbc0`, on 32 vCPUs that ran nothing else.
+
+| Facts, millions | Nodes | Worker processes | Storms, over the floor | Load, s | Worker CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| 2.5 | 3 | 10 | 1.15-1.17 | 10.5 | |
+| 2.5 | 6 | 10 | 1.20-1.26 | 15.3 | 287 |
+| 2.5 | 6 | 80 | 2.68-5.80 | 37.3 | 1,412 |
+| 40 | 6 | 10 | 1.22-1.33 | 148 | 580 |
+| 40 | 6 | 80 | 2.19-2.42 | 243 | |
+
+The worker CPU times are of runs cut to 39 s. Between storms, the 80 workers took 12 cores: 6 in their I/O threads, 3 in their slots and 3 to compile. Each JVM
+runs its message path too seldom to have it compiled early. The vCPUs also waited 390 s for the host in the last row, against 7 s in the first.
+
+## 6 servers: worker packets
+
+TCP counters for each connection showed that two thirds of a server's packets under churn were the workers'. Each worker sent a node about 115
+messages a second, where its 16 ms batches explain 62. An awaited result flushed the streams of all nodes, and up to a fifth of the
+messages carried only a new capacity.
+
+The runs in this and the next section have the `fulwood-small` graph, 6 servers, and 80 workers on 20 machines: two storms, then churn with a third.
+The rows of one table ran in turn on the same machines, once each. The lookup p99 of one build varied from 28 to 39 ms between two such runs, so
+only the packet counts are established.
+
+| Cumulative change | Packets/s to clients and workers in churn, out and in | Lookup p99 of the run, ms | Plain storms |
+| --- | --- | --- | --- |
+| None | 10,700 and 8,400 | 48.9 | 1.37, 1.33 |
+| An awaited result flushes one stream; the capacity travels with results | 8,300 and 5,500 | 42.6 | 1.34, 1.29 |
+| Batches of 24 ms, not 16; leases wait for the flush interval | 5,900 and 4,400 | 35.2 | 1.32, 1.25 |
+
+The gain is partly given back: a shorter round trip shortens the pacing interval, and the barrier then sends more packets. The target of
+twice the network's p99 stays out of reach. In a storm a tenth of the lookups are stale, so the p99 is a stale answer's. That takes three round trips, to the
+replica, to the leader and for its barrier, and each waits for its batch.
+
+## 6 servers: shards drifted apart under churn
+
+The old guess, that each window restarts a chain of paced round trips, was wrong: the workers were busy throughout. Counting each
+second's commits by depth, and printing the head of each shard's lane, showed two losses.
+
+- **Doomed leases.** 9,000 results a second were superseded. The deadline counted a function's compute time, but a lease spends 80 ms in
+  the prefetch queue and the network. It also exempted tasks that had waited for an input, which on 6 nodes is most of them.
+- **Drift.** Shards on faster nodes got more leases. After 20 s the oldest change in a lane was 6 windows old on one shard and 13 on another. They
+  then needed the same input in different windows: input commits rose from 19,000 to 35,000 a second, and their dependents fell from 52,000 to 34,000.
+
+| Cumulative change | Wasted compute, % | Longest stale time, s | Unrelated storm |
+| --- | --- | --- | --- |
+| The packet changes above | 9.2 | 17.0 | 3.22 |
+| The deadline counts the lease's turnaround, for all tasks without a priority | 6.7 | 15.4 | 2.98 |
+| A shard ahead of the median pauses its lane (`PeerPositions`) | 5.1 | 17.0 | 3.51 |
+
+**Pausing alone failed.** No watches flow around a deadline, so a window began without positions, and a shard at once started 2,048 tasks, which is five
+families. Three clusters then ran side by side with different bounds on the waiting tasks of a shard:
+
+| Waiting tasks | Spread of the lane heads in the first pass | Longest stale time, s | Unrelated storm |
+| --- | --- | --- | --- |
+| 2,048 or 4 x capacity, and 64 more a tick | 10 families | 14.1 | 2.42 |
+| 1,024 or 2 x capacity, and 8 more a tick | 4 | 11.5 | 2.30 |
+| 512 or 1 x capacity, and 16 more a tick | 1 | 10.7 | 2.34 |
+
+The bound alone, without pausing but with the new deadline, gave 13.7 s and 2.90. It now applies only to churning lanes, at 768 tasks or one family, since
+a plain storm needs a deep pipeline. With 40 million facts, all changes together took churn from 21 s to 10.5 and 11.1 s, and the storm from 2.66 to 2.02
+and 2.37. A frontier kept by the root leader was rejected on paper: one stuck shard would have stopped all others.
+
+In 5 of 16 runs on the small graph, before and after these changes, one hold lasted 2 s. The cause was not found.
+
+## 6 servers, 40 million facts: what still misses
+
+Two clusters ran side by side, the second with its workers on 20 machines and a noisier network.
+
+- **Rebuild.** Each of a node's groups had a chunk of 1 MiB in flight, about 10 MiB in front of every lookup. The node now has three chunks of 512 KiB. The rebuild
+  takes 63 and 66 s instead of 34. The median second's p99 is 34 and 38 ms, against 31 and 38 before the rebuild. But 16 of 64 and 3 of 68 seconds exceeded twice that,
+  most of them from the storm on, while the node probably replayed logs, which no throttle covers.
+- **Memory.** A node has 5.3 GB off the heap, which is 265 bytes a replica, and 0.4 GB of live heap in 3.3 GB. With
+  `-XX:ZUncommitDelay=20 -XX:ZCollectionIntervalMinor=2`, the second cluster fell from 418 to 338-352 bytes within 100 s of the load, which took 185 s against 177.
+  That still misses, the peak is the same, and its cost to the lookup tail could not be told from the network's, so it is not the default.
+- **A killed leader: 2.10 and 1.87 times the floor**, against 1.51 with 4 shards a node. A shard now has 2.2 million facts for the new leader's pass, and
+  in the first cluster one node seems to have won all three elections. Spreading the successors was not tried.
+- **The evidence load** takes 30 to 38 s with the root leader's loop 32 to 71% busy. Applying an entry and replicating the next seem to alternate. It was not changed.
 
 ## 48 servers, 400 million facts
 
