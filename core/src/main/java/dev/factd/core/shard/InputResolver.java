@@ -140,6 +140,9 @@ final class InputResolver {
       request.setPart(watch.nextPart);
     }
     leader.mail.openDraft(watch.shard, watch.input.getKey().length).addWatches(request);
+    if (watch.priority == Task.AWAITED) {
+      leader.mail.expediteDrafts();
+    }
   }
 
   void receiveUpdates(ShardMessage message) {

@@ -22,8 +22,9 @@ final class LeaderLog {
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
   // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
-  // entries for which nobody waits keep this distance. See journal/batching.md.
+  // entries for which nobody waits keep these distances. See journal/batching.md.
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 
@@ -158,7 +159,9 @@ final class LeaderLog {
     if (isFlushQueued || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
-    long delayNanos = flushedNanos + ENTRY_INTERVAL_NANOS - leader.loop.getNanoTime();
+    long intervalNanos =
+        leader.scheduler.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
+    long delayNanos = flushedNanos + intervalNanos - leader.loop.getNanoTime();
     if (openBatch.isAwaited || delayNanos <= 0) {
       isFlushQueued = true;
       leader.execute(

@@ -100,7 +100,7 @@ final class LeaseTable {
       workersWithGrants.add(worker);
     }
     worker.unsentLeases.addLeases(message);
-    worker.unsentPriority = Math.max(worker.unsentPriority, message.getPriority());
+    worker.hasAwaitedLease |= task.priority == Task.AWAITED;
     worker.leases.put(lease.counter, lease);
     worker.leasedBytes += lease.attachedBytes;
     leases.put(lease.counter, lease);

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * applied entries and awaited results overtake a backlog.
  */
 final class ResultQueue {
-  private static final int STEP_SIZE = 64;
+  private static final int STEP_SIZE = 16;
 
   private record Entry(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {}
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * or recommitted without a worker if their values are unchanged. Any other task waits for them.
  */
 final class Scheduler {
-  private static final int STEP_SIZE = 128;
+  private static final int STEP_SIZE = 32;
   private static final int LOAD_BATCH_SIZE = 16;
   private static final int MIN_WAITS_PER_TICK = 64;
   private static final int MIN_WAITING_LIMIT = 2048;
@@ -26,6 +26,9 @@ final class Scheduler {
   private boolean isRequested;
   private boolean isContinuationQueued;
 
+  // The last step ended for lack of time or of free workers.
+  private boolean isSaturated;
+
   Scheduler(ShardLeader leader) {
     this.leader = leader;
   }
@@ -36,6 +39,14 @@ final class Scheduler {
     mayRequest = true;
     leader.queue.requeuePostponedTasks();
     requestGrants();
+  }
+
+  /**
+   * Whether more tasks could start than the workers or this leader can take. A delay of messages
+   * and log entries then leaves no worker idle. See journal/batching.md.
+   */
+  boolean hasBacklog() {
+    return isSaturated && !leader.queue.isEmpty();
   }
 
   /** Starts tasks after a barrier and a leadership check. */
@@ -67,6 +78,7 @@ final class Scheduler {
       }
       startTask(task, priority, now);
     }
+    isSaturated = count == STEP_SIZE || !leader.workers.canStartAny(Task.NORMAL);
     leader.leases.sendGrants();
     if (count == STEP_SIZE && !isContinuationQueued) {
       isContinuationQueued = true;

@@ -4,16 +4,19 @@ import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Batches the messages of one leader to other shard leaders, and to itself. */
 final class ShardMail {
   private static final long MAX_MESSAGE_BYTES = 4 << 20;
+  private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private final ShardLeader leader;
   private final Int2ObjectLinkedOpenHashMap<ShardMessage.Builder> drafts =
       new Int2ObjectLinkedOpenHashMap<>();
   private long draftBytes;
   private boolean isFlushQueued;
+  private boolean isTimerSet;
 
   ShardMail(ShardLeader leader) {
     this.leader = leader;
@@ -28,11 +31,14 @@ final class ShardMail {
       flushDrafts();
     }
     draftBytes += byteCount;
-    if (!isFlushQueued) {
-      isFlushQueued = true;
-      leader.execute(
+    if (!leader.scheduler.hasBacklog()) {
+      expediteDrafts();
+    } else if (!isTimerSet) {
+      isTimerSet = true;
+      leader.schedule(
+          BACKLOG_DELAY_NANOS,
           () -> {
-            isFlushQueued = false;
+            isTimerSet = false;
             flushDrafts();
           });
     }
@@ -43,6 +49,18 @@ final class ShardMail {
                 .setSourceShard(leader.shard)
                 .setTargetShard(targetShard)
                 .setRevision(leader.evidence.getRevision()));
+  }
+
+  /** Sends the drafts after the loop's queued tasks, even under a backlog. */
+  void expediteDrafts() {
+    if (!isFlushQueued) {
+      isFlushQueued = true;
+      leader.execute(
+          () -> {
+            isFlushQueued = false;
+            flushDrafts();
+          });
+    }
   }
 
   void addDraftBytes(int byteCount) {

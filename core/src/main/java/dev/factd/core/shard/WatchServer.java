@@ -169,6 +169,10 @@ final class WatchServer {
         describeRepair(record, registration.priority, update);
       }
       draft.addUpdates(update);
+      if (registration.priority == Task.AWAITED
+          && update.getStatus() != InputStatus.INPUT_STATUS_PENDING) {
+        leader.mail.expediteDrafts();
+      }
     }
     if (registration.shards.isEmpty()) {
       registrations.remove(hash);

@@ -21,8 +21,8 @@ final class WorkerLink {
 
   final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
 
-  /** The highest priority among {@code unsentLeases}. */
-  int unsentPriority;
+  /** A lookup waits for one of {@code unsentLeases}. */
+  boolean hasAwaitedLease;
 
   /** The size of the inputs attached to {@code leases}. */
   long leasedBytes;
@@ -70,17 +70,12 @@ final class WorkerLink {
 
   void sendLeases(int shard, long term, long flushIntervalNanos) {
     if (unsentLeases.getLeasesCount() > 0) {
-      long delayNanos =
-          switch (unsentPriority) {
-            case Task.AWAITED -> 0;
-            case Task.RECENTLY_READ -> flushIntervalNanos;
-            default -> Math.max(LEASE_DELAY_NANOS, flushIntervalNanos);
-          };
+      long delayNanos = hasAwaitedLease ? 0 : Math.max(LEASE_DELAY_NANOS, flushIntervalNanos);
       session.sink.sendDeferrableResponse(
           WorkResponse.newBuilder().addLeases(unsentLeases.setShard(shard).setTerm(term)).build(),
           delayNanos);
       unsentLeases.clear();
-      unsentPriority = Task.NORMAL;
+      hasAwaitedLease = false;
     }
   }
 }
