@@ -3,6 +3,7 @@ package dev.factd.server;
 import dev.factd.server.config.ConfigurationDefaults;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.runtime.FatalErrors;
+import dev.factd.server.runtime.HeapTarget;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
@@ -35,6 +36,7 @@ public final class ServerCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
+    HeapTarget.applyDefault();
     // gRPC logs through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();

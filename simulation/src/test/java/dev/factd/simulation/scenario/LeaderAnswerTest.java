@@ -44,6 +44,8 @@ class LeaderAnswerTest {
   void deposedLeaderDoesNotAnswerWithOlderVersion(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
+      // Node 1 can be elected only if it has the definition too.
+      context.runFor(100);
       context.network.dropMessages(matchNode(SHARD_LEADER, SHARD_GROUP));
       // The other nodes announce the new leader; node 2 must not depend on hearing that.
       context.network.holdMessages(matchNode(SHARD_LEADER, PEER_CHANNEL));
