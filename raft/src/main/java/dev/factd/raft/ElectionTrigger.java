@@ -148,9 +148,11 @@ final class ElectionTrigger {
 
   private List<Integer> listVotersInCampaignOrder() {
     List<Integer> voters = new ArrayList<>(node.readState().membership().listAllVoters());
-    // Each group has its own order, so that the groups of a failed node spread over the others.
     voters.remove(Integer.valueOf(leaderId));
-    Collections.rotate(voters, definition.groupId());
+    // The ids of the groups that a node leads are the node count apart. Their orders must differ,
+    // so
+    // that the groups of a failed node spread over the others.
+    Collections.rotate(voters, definition.groupId() / channel.getNodeCount());
     if (voters.remove(Integer.valueOf(definition.preferredLeader()))) {
       voters.addFirst(definition.preferredLeader());
     }

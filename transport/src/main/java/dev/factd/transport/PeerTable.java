@@ -25,6 +25,10 @@ final class PeerTable {
     return peers.get(nodeId);
   }
 
+  synchronized int getConfiguredCount() {
+    return configuredAddresses.size();
+  }
+
   synchronized void setAddresses(Map<Integer, String> addresses) {
     configuredAddresses.clear();
     addresses.forEach(

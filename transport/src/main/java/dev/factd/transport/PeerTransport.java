@@ -95,6 +95,11 @@ public final class PeerTransport implements Closeable {
     return context.clusterUid();
   }
 
+  /** Returns the number of nodes that have an address, with this one. */
+  public int getNodeCount() {
+    return peers.getConfiguredCount() + 1;
+  }
+
   public int getNodeId() {
     return context.config().nodeId();
   }

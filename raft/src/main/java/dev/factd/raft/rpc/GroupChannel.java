@@ -59,6 +59,10 @@ public final class GroupChannel {
     return transport.isConnected(nodeId);
   }
 
+  public int getNodeCount() {
+    return transport.getNodeCount();
+  }
+
   public void sendMessage(int nodeId, Message message) {
     sendFrame(nodeId, new Frame(groupId, 0, false, message));
   }
