@@ -281,7 +281,7 @@ final class Member implements ShardHost, RootListener {
             sendMessage(
                 senderId,
                 PeerMessage.newBuilder()
-                    .setShardReply(reply.setCallId(request.getCallId()))
+                    .setShardReply(reply.setCallId(request.getCallId()).setTerm(request.getTerm()))
                     .build());
     Consumer<RequestException> refuser =
         error -> replier.accept(ShardReply.newBuilder().setError(error.getDetail()));

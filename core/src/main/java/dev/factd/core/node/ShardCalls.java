@@ -45,6 +45,9 @@ final class ShardCalls {
     long resendNanos;
     @Nullable RequestException lastError;
 
+    /** The highest term in which this call was sent as a define, otherwise 0. */
+    long defineTerm;
+
     Pending(long id, int shard, Call call, long startNanos, long timeoutNanos) {
       this.id = id;
       this.shard = shard;
@@ -151,6 +154,9 @@ final class ShardCalls {
             .setCallId(pending.id)
             .setShard(pending.shard)
             .setTerm(leadership.getTerm());
+    if (request.hasDefine()) {
+      pending.defineTerm = Math.max(pending.defineTerm, leadership.getTerm());
+    }
     sender.accept(
         directory.getLeaderId(groupId), PeerMessage.newBuilder().setShardRequest(request).build());
   }
@@ -158,6 +164,10 @@ final class ShardCalls {
   void receiveReply(ShardReply reply) {
     Pending pending = calls.get(reply.getCallId());
     if (pending == null) {
+      return;
+    }
+    if (reply.getTerm() != 0 && reply.getTerm() < pending.defineTerm) {
+      // The copy for the later term may not have run yet, and would undo the caller's next delete.
       return;
     }
     if (!reply.hasError()) {

@@ -59,7 +59,12 @@ public final class Network {
 
   /** Sends the held messages, and holds no more. */
   public void releaseMessages() {
-    holdFilter = Filter.NONE;
+    releaseMessagesExcept(Filter.NONE);
+  }
+
+  /** Sends the held messages that {@code filter} does not match, and holds those that it does. */
+  public void releaseMessagesExcept(Filter filter) {
+    holdFilter = filter;
     List<Runnable> released = List.copyOf(heldMessages);
     heldMessages.clear();
     released.forEach(Runnable::run);

@@ -18,12 +18,15 @@ import java.util.function.Function;
 
 /** A delayed copy of a forwarded call, which has been answered, must not undo a later change. */
 class DelayedCallTest {
+  private static Network.Filter matchPeerMessages(int sourceId, int targetId) {
+    return (senderId, receiverId, channel) ->
+        senderId == sourceId && receiverId == targetId && channel == PEER_CHANNEL;
+  }
+
   /** Completes a call through node 1 while its first message to the shard leader is held. */
   private static void callWithHeldCopy(
       TestCluster context, Function<NodeApi, CompletableFuture<?>> call) {
-    context.network.holdMessages(
-        (senderId, receiverId, channel) ->
-            senderId == 1 && receiverId == SHARD_LEADER && channel == PEER_CHANNEL);
+    context.network.holdMessages(matchPeerMessages(1, SHARD_LEADER));
     CompletableFuture<?> response = call.apply(context.getApi(1));
     context.runFor(100);
     context.network.holdMessages(Network.Filter.NONE);
@@ -40,6 +43,38 @@ class DelayedCallTest {
               .build();
       callWithHeldCopy(context, api -> api.define(request));
       context.writeChange(Change.newBuilder().setDeleteFact("quote").build());
+
+      context.healNetwork();
+      context.runFor(500);
+
+      assertThat(context.lookupFact(0, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_NOT_FOUND);
+    }
+  }
+
+  @SeededTest
+  void replyOfAnEarlierTermDoesNotCompleteARepeatedDefine(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      DefineRequest request =
+          DefineRequest.newBuilder()
+              .addDefinitions(context.catalog.getInitialDefinition("quote"))
+              .build();
+      Network.Filter fromOldLeader = matchPeerMessages(SHARD_LEADER, 1);
+      Network.Filter toNewLeader = matchPeerMessages(1, 0);
+      context.network.holdMessages(fromOldLeader);
+      CompletableFuture<?> response = context.getApi(1).define(request);
+      context.runFor(100);
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              fromOldLeader.matches(senderId, receiverId, channel)
+                  || toNewLeader.matches(senderId, receiverId, channel));
+      context.electLeader(SHARD_GROUP, 0);
+      context.network.releaseMessagesExcept(toNewLeader);
+      context.runFor(100);
+      context.network.holdMessages(Network.Filter.NONE);
+      context.waitFor(response);
+      context.deleteFact("quote");
 
       context.healNetwork();
       context.runFor(500);
