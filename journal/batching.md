@@ -40,6 +40,28 @@ was within 5% of the measured floor before and after.
 The pacing costs latency where nobody waits: a background repair takes up to about 20 ms for each level, and a busy
 client's lookup up to 1 ms more.
 
+## Under a backlog
+
+In a storm, the fixed cost of log entries was still a third of the servers' samples. While more tasks could start than the workers can
+take, a delay leaves no worker idle. So entries for which nobody waits are then 20 ms apart, and watch messages 3 ms. Leases of recently
+read facts now also wait 1 ms for others. The runs are those of [lookup-path.md](lookup-path.md#routing-to-leaders-and-smaller-steps),
+all with the shorter steps; the delays of the first three rows did not yet depend on the backlog.
+
+| Change | Server CPU, s | Peak commits/s | For each server CPU second |
+| --- | --- | --- | --- |
+| None (peaks: with the longer steps) | 170 | 346,000 and 336,000 | 18,000 |
+| Delayed watch messages and leases | 169 | | |
+| And entries 20 ms apart | 162, 162, 163 | 514,000 | 29,000 |
+| Only under a backlog, at 25 ms | | 519,000 | 31,000 |
+| The third row with 15 shards instead of 9 | | 572,000 | 31,000 |
+
+These peaks are of 4 to 6 s without a warm-up, so they are lower than those of `bench/compare`, and the first row's runs had a sampler of
+thread times or a host wait of 32 s. Fifteen shards halved the evidence writes, so nine stay. `deep-chain.json` pays for the delays: its storms took
+603 and 956 ms instead of 558 and 862 (one run each).
+
+Shorter steps in `StaleFinder` were reverted. With them the first storm took 3.53 s instead of 3.37, probably because a lane that is
+still being filled starts only its lowest depth.
+
 ## Left
 
 A commit still costs about 60 µs of server CPU over three replicas, in a flat profile: table probes, record copies,

@@ -29,3 +29,23 @@ shared its host with other tenants.
 
 Less inlining won, also in the initial load (180,000 and 196,000 commits a second, against 102,000 and 163,000). Its cost
 after a long warm-up was not measured.
+
+## The first storm
+
+A storm 2 s after the load meets code that is still being compiled. Its stale-hit p99 is three to five times that of the third storm,
+which is within 10 ms of the roofline. `compare.json` with storms at 2, 7 and 12 s, in turn, on 32 vCPUs; runs whose vCPUs waited
+more than 35 s for the host are omitted. Times are in ms.
+
+| Compiler threads of all JVMs | First storm: lookup p99 | Stale-hit p99 | Verdict |
+| --- | --- | --- | --- |
+| Default | 63, 26, 29, 64, 71 | 261, 292, 222, 231, 274 | |
+| `SCHED_IDLE`, set from outside, with lookups routed to leaders | 18, 22, 21 | 158, 142, 144 | Not adopted |
+| Default, with the longer intervals of [batching.md](batching.md#under-a-backlog) | 32 | 163 | |
+| The same, at nice 15 (`CompilerThreadPriority`) | 44, 56, 40 | 254, 213, 193 | No gain |
+| `PerMethodTrapLimit=0` on the nodes, with platform threads for the slots | 95 | 307 | Worse |
+
+`SCHED_IDLE` shows that competition with the compilers causes about 40% of that tail. No JVM option sets it, it gives a saturated
+node no compilation at all, and no run separated the nodes from the eleven client JVMs that share their cores only in this benchmark.
+The wrong guess was that a nice value would do the same.
+
+`SoftMaxHeapSize=3g` was a JVM option at first, and a node with a smaller `-Xmx` then refused to start. `HeapTarget` sets it at run time.

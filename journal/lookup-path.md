@@ -82,6 +82,23 @@ A series of eight runs was lost to host waits of 71 to 482 s, which raised every
 worker slots, ZGC for all clients, and `-XX:PerMethodTrapLimit=0` against deoptimization each looked worse than the defaults, but
 that series decides nothing. The AOT cache was not tried: it needs a training run of a cluster in every build.
 
+## Routing to leaders, and smaller steps
+
+The same method, on the whole graph, with storms at 2, 7 and 12 s. Runs alternated; those with a host wait above 35 s are omitted.
+
+| Design | Lookup p99 of the second and third storm, ms | Stale-hit p99 of the third, ms | Server CPU, s | Decision |
+| --- | --- | --- | --- | --- |
+| Before | 12.8, 5.7; 16.4, 6.5 | 53, 53 | 169, 169 | |
+| The SDK sends each key to its shard's leader, so a stale key crosses no network twice | 7.6, 7.3; 7.2, 8.2 | 64, 77 | 179, 180 | Rejected: three times the messages, and no gain once warm |
+| Steps on the shard loop a quarter as long, and no pacing below a round trip of 7.5 ms | 48.7, 5.8; 13.0, 6.2; 19.9, 10.0 | 44, 47, 61 | 171, 172, 167 | |
+| The shorter steps alone | 16.5, 7.4 | 53 | 170 | Kept; the gain is within the noise |
+| Platform threads for the benchmark's slots | Lost to host waits of 122 and 137 s | | | The slots took 4.7 cores instead of 6.1, and waited twice as long for one |
+
+The routing is one line in `LookupPipeline.computeRoutes`: prefer `shard.getLeader()` to the replicas. In a warm storm on a quiet host,
+about 22 of 32 cores run: the slots' sleeps 7, shard loops 3.5, client I/O 2.8, node loops 1.7, the workers' I/O 1.6, and Raft 2.4. A
+thread that sleeps costs about 45 µs to wake here. PostgreSQL answers a lookup with two hand-offs and no quorum, while a VALID lookup takes
+eight and a STALE one up to fourteen, so a p99 of 2 ms is out of this design's reach on a machine that also runs the workers.
+
 ## Peak rate
 
 The report's format prescribes single-key SDK calls, so the generator does not use `lookupAll`.

@@ -17,6 +17,10 @@ The leader encodes one batch of notices into each log entry, and replicas append
 The log and the snapshots already make them durable. A snapshot copies the unacknowledged batches. The next snapshot
 is due only after as many log bytes as the last one had, so a backlog does not multiply the write volume.
 
+The file cost a write on each replica and a read for each subscriber, for every log entry: 7% of the shard threads' samples in a
+storm. The newest 1 MiB now stays in memory, so a subscriber that keeps up causes no file operation. In a run with three storms, server
+CPU was 175 s without the buffer and 170 s with it (one run each, the first with a host wait of 23 s, so the gain is an upper bound).
+
 A fact's version is its notice's position in the shard. One number thus serves as version, cursor and
 acknowledgement, and is never reused after a delete.
 

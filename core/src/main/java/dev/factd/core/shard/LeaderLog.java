@@ -24,7 +24,7 @@ final class LeaderLog {
   // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
   // entries for which nobody waits keep these distances. See journal/batching.md.
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 

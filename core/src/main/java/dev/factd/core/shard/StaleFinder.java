@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and finds what is already stale. Lookups never depend on it: they check closures themselves.
  */
 final class StaleFinder {
-  private static final int STEP_SIZE = 64;
-  private static final int SCAN_PAGE_SIZE = 256;
+  private static final int STEP_SIZE = 256;
 
   // The keys of a larger revision share one lane, and are not coalesced.
   private static final int MAX_LANES_PER_REVISION = 1024;
@@ -210,12 +209,12 @@ final class StaleFinder {
     LongArrayList page = new LongArrayList();
     switch (scanPhase) {
       case ROOT_ROWS -> {
-        scanCursor = leader.evidence.collectPage(KeyHash.FACT, scanCursor, SCAN_PAGE_SIZE, page);
+        scanCursor = leader.evidence.collectPage(KeyHash.FACT, scanCursor, STEP_SIZE, page);
         page.forEach(leader.definitions::absorbRootRow);
       }
       case SEGMENTS -> {
         RecordTable segments = leader.store.getSegments().getTable();
-        scanCursor = segments.collectPage(scanCursor, SCAN_PAGE_SIZE / 8, page);
+        scanCursor = segments.collectPage(scanCursor, STEP_SIZE / 8, page);
         for (long segmentId : page) {
           byte[] encoding = segments.get(segmentId);
           indexSegment(segmentId, null, encoding == null ? null : new Closure(encoding, 0));
@@ -226,7 +225,7 @@ final class StaleFinder {
         if (recentChangeScan.isInFirstPass()) {
           return;
         }
-        scanCursor = leader.store.getTable().collectPage(scanCursor, SCAN_PAGE_SIZE / 4, page);
+        scanCursor = leader.store.getTable().collectPage(scanCursor, STEP_SIZE / 4, page);
         List<FactRecord> records = leader.log.getAllLatest(page);
         leader.store.prefetchVersions(records);
         records.forEach(this::scanFact);
