@@ -150,8 +150,7 @@ final class ElectionTrigger {
     List<Integer> voters = new ArrayList<>(node.readState().membership().listAllVoters());
     voters.remove(Integer.valueOf(leaderId));
     // The ids of the groups that a node leads are the node count apart. Their orders must differ,
-    // so
-    // that the groups of a failed node spread over the others.
+    // so that the groups of a failed node spread over the others.
     Collections.rotate(voters, definition.groupId() / channel.getNodeCount());
     if (voters.remove(Integer.valueOf(definition.preferredLeader()))) {
       voters.addFirst(definition.preferredLeader());

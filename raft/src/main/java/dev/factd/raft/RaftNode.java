@@ -13,9 +13,12 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.protobuf.Message;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.raft.rpc.Peers;
@@ -200,6 +203,29 @@ final class RaftNode extends NodeImpl {
     if (getNodeState() == State.STATE_FOLLOWER) {
       LEADER_TIME.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
     }
+  }
+
+  /**
+   * SOFAJRaft refuses every candidate outside this node's configuration. One with a newer log may
+   * have joined in an entry that this node lacks, and may be the only voter that can be elected.
+   */
+  @Override
+  public Message handlePreVoteRequest(RequestVoteRequest request) {
+    Message response = super.handlePreVoteRequest(request);
+    if (!(response instanceof RequestVoteResponse vote) || vote.getGranted()) {
+      return response;
+    }
+    ReplicaState state = readState();
+    long silenceMillis = Utils.monotonicMs() - (long) LEADER_TIME.getVolatile(this);
+    LogPosition candidateLastEntry =
+        new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+    return vote.toBuilder()
+        .setGranted(
+            !isLeader(false)
+                && silenceMillis >= getOptions().getElectionTimeoutMs()
+                && request.getTerm() >= state.term()
+                && !state.lastEntry().isAtLeast(candidateLastEntry))
+        .build();
   }
 
   /** Makes a follower that is a voter ask for pre-votes. */

@@ -83,6 +83,28 @@ class MembershipTest {
   }
 
   @Test
+  void voterThatLagsBehindAChangeElectsTheNewVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.startNodes(3);
+      cluster.isolateNode(1);
+      cluster.moveLeadership(0);
+      Members target = new Members(List.of(0, 1, 3), List.of());
+      cluster.changeMembers(target);
+      cluster.commitValues(10, 100);
+      await().until(() -> cluster.getState(3).isCaughtUp);
+
+      cluster.crashNodes(0, 2);
+      cluster.healNetwork();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(1).reportedMembers).last().isEqualTo(target);
+    }
+  }
+
+  @Test
   void destroyedReplicaCanBeOpenedAgainAtOnce() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.startVoters();
