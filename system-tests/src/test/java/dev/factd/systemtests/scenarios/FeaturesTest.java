@@ -44,7 +44,7 @@ import java.util.function.Consumer;
 class FeaturesTest extends SharedClusterTestBase {
   @ConcurrentTest
   void revisionOfAnOverwrittenWriteSatisfiesNoCondition() {
-    List<WriteResponse> responses = cluster.putUntilOverwritten("shared/rate");
+    List<WriteResponse> responses = cluster.putUntilOverwritten("racing/rate");
     WriteResponse overwritten = responses.get(responses.size() - 2);
     WriteResponse stored = responses.getLast();
 
