@@ -45,6 +45,10 @@ the first input's hash keep the shards on the same families. Its runs also inclu
 - **A storm was taken for churn** if a lookup created a task in its lane before the leader had processed the change. That shard's lane
   then yielded its turns. It was found by reading, as a cause of the unrelated storm's occasional 3 to 3.5 times the floor. The third row
   shows that it was not the only cause.
+- **Two facts held up a storm.** One run in three still took 8 to 10 s instead of 5, which is the time of a whole pass over the churning
+  lane. The reverse index stores 32 bits of a fact's hash, and a candidate got the lane of the change that found it. Listing the hashes showed
+  two facts of the storm that share those bits and their shard with a dependent of the churning rate, which is searched every second. A new
+  task now gets the lane of a key that really changed. The cause is inferred from these collisions and the duration; no run traced such a task.
 - **The reserved turn never found a worker** while waiting lookups kept arriving, because awaited leases fill a worker to twice its
   capacity. A scenario test got 0 of 30 expected repairs.
 

@@ -186,6 +186,17 @@ public final class FactRecord {
         : findImpliedEntry((entryHash, used) -> evidence.getVersion(entryHash) > used);
   }
 
+  /**
+   * Like {@link #findChangedEntry}, but prefers {@code suspectHash}, and returns it in place of 0.
+   */
+  public long findCause(long suspectHash, EvidenceTable evidence) {
+    if (getListedClosure().hasChangedEntry(suspectHash, evidence)) {
+      return suspectHash;
+    }
+    long changedHash = findChangedEntry(evidence);
+    return changedHash != 0 ? changedHash : suspectHash;
+  }
+
   private long findImpliedEntry(EntryPredicate predicate) {
     ByteReader reader = readFromToken(2);
     byte[] functionHashes = dictionary.readName(reader);

@@ -77,8 +77,11 @@ final class TaskTable {
   }
 
   private Task createTask(long hash, FactRecord record, long cause) {
-    long changedKey = cause == Lane.UNKNOWN_CAUSE ? record.findChangedEntry(leader.evidence) : 0;
-    Lane lane = leader.queue.getLane(changedKey != 0 ? changedKey : cause);
+    // The reverse index also yields facts that another key made stale. In the lane of a churning
+    // key, such a fact would wait for a whole pass. See journal/scheduling.md.
+    boolean isSharedLane = cause == Lane.BULK_CAUSE || cause == Lane.DEFINITION_CAUSE;
+    Lane lane =
+        leader.queue.getLane(isSharedLane ? cause : record.findCause(cause, leader.evidence));
     FunctionState function = leader.workers.getFunction(record);
     Task task = new Task(record, function, lane, leader.getTickNanos());
     tasks.put(hash, task);
