@@ -135,7 +135,7 @@ replica, to the leader and for its barrier, and each waits for its batch.
 
 ## 6 servers: shards drifted apart under churn
 
-The old guess, that each window restarts a chain of paced round trips, was wrong: the workers were busy throughout. Counting each
+The guess from 48 servers, that each window restarts a chain of paced round trips, does not hold here: the workers were busy throughout. Counting each
 second's commits by depth, and printing the head of each shard's lane, showed two losses.
 
 - **Doomed leases.** 9,000 results a second were superseded. The deadline counted a function's compute time, but a lease spends 80 ms in
@@ -194,10 +194,44 @@ The full run's bottlenecks:
   measured floor is 1.18 to 1.26x the nominal one, which leaves little below the target of 1.5x.
 - **Churn: commits fall to 530,000-750,000/s**, with 3 cores of each server idle. The median server then sends 20,000 packets a second, where the tunnel
   queues, and a worker 8,000 instead of 3,000 to 5,000. The profile of a server shows nothing dominant. An unrelated storm took 8.55x its floor.
-  The likely cause is that each 1 s window restarts a chain of three levels, each of which costs several paced round trips. That was not verified.
+  The guess was that each 1 s window restarts a chain of three levels, each of which costs several paced round trips. The sections above found other causes on 6 servers.
 - **Idle cost.** With background traffic only, a server uses 4 cores and sends 15,000 packets a second.
 
 The benchmark's own limits are in [history-checker.md](history-checker.md#400-million-facts).
+
+## 48 servers: the packet and churn changes
+
+`fulwood-10x-traffic.json` with churn, and the peak, ran once with each commit on the same machines. The newer commit ran first, on fresh machines.
+
+| | Before (`c030699`) | After (`ca91033`) |
+| --- | --- | --- |
+| Plain storms, over the floor | 1.71, 1.68, 1.85 | 1.56, 1.53, 1.45 |
+| Storm during churn | 13.5 | 4.91 |
+| Churn: longest stale time, acknowledgement p99 | 49 s, 1.01 s | 28 s, 1.52 s |
+| Commits/s during churn | mostly 300,000-520,000 | 460,000-870,000 |
+| Lookup p50 and p99 | 49, 191 ms | 33, 125 ms |
+| Initial load | 42.6 s | 48.5 s |
+| Peak commits/s | 1,109,000 | 1,293,000 |
+| Peak evidence writes/s | 29,000 | 36,200 |
+
+The workers can commit a million facts a second, so under churn they still idle, which they did not on 6 servers. The old guess may hold here, or the bound of 768
+waiting tasks may be too low for these round trips. Neither was tested.
+
+## Why commits reach a third of linear
+
+The earlier explanation, small packets between all pairs, is at most part of it. The three shard loops of a node were 50 to 65% busy at every size, but
+their time for a commit rose from 25 µs on 3 servers to 39, 47, 53 and 62 µs. The share of input facts without a local replica rises in the same way: 0, 50, 75, 88 and 94%.
+A quote has three, and each costs a watch: a request, a check of the closure on both sides, an encoding, and a second start of the task. On 24 servers,
+receiving watch messages alone was 27% of the shard loops. So the base of the curve is a special case, and 80% of it needs inputs placed with their dependents,
+which hashing keys to shards rules out. The rest of the loops' time is lost at the start and the end of each round. Unequal machines matter little: the busiest of 24 used 14% more than the mean.
+
+Loading the records of watches and of woken tasks in batches, and a queue instead of a heap for hint timeouts, gave 595,000 and 619,000 commits/s on 18
+servers, before and after. That is within the noise. Answering watches fell from 15 to 12% of the shard loops. Not tried: one watch message for each node instead of each
+shard, since a message between two of 144 shards carries about one watch.
+
+Evidence writes did not fall to the earlier 14,000/s on 48 servers with either commit, nor reach the earlier 70,000/s on 3. Those runs had 4 shards a node, and were not
+repeated. With a graph too small to cause repairs, 3 servers took 61,400/s, with the root leader's loop 90% busy, and 48 took 40,400/s, with that loop at 55% and 130 MB/s leaving
+the leader. There, 4,096 outstanding writes and 100 ms of paced hops set the rate.
 
 ## The lookup curve measured the load generator
 
