@@ -175,7 +175,9 @@ Two clusters ran side by side, the second with its workers on 20 machines and a 
   `-XX:ZUncommitDelay=20 -XX:ZCollectionIntervalMinor=2`, the second cluster fell from 418 to 338-352 bytes within 100 s of the load, which took 185 s against 177.
   That still misses, the peak is the same, and its cost to the lookup tail could not be told from the network's, so it is not the default.
 - **A killed leader: 2.10 and 1.87 times the floor**, against 1.51 with 4 shards a node. A shard now has 2.2 million facts for the new leader's pass, and
-  in the first cluster one node seems to have won all three elections. Spreading the successors was not tried.
+  in the first cluster one node seems to have won all three elections. The campaign order was rotated by the group id, and the ids of one node's
+  groups have the same parity if the node count is even. It is now rotated by the id divided by that count. On six local nodes the successors then
+  split 2 to 1; the storm has not been timed again.
 - **The evidence load** takes 30 to 38 s with the root leader's loop 32 to 71% busy. Applying an entry and replicating the next seem to alternate. It was not changed.
 
 ## 48 servers, 400 million facts

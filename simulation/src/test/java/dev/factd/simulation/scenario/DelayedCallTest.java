@@ -33,14 +33,18 @@ class DelayedCallTest {
     context.waitFor(response);
   }
 
+  /** Defines the fact "quote", and returns a request that repeats the definition. */
+  private static DefineRequest defineQuote(TestCluster context) {
+    context.defineQuote();
+    return DefineRequest.newBuilder()
+        .addDefinitions(context.catalog.getInitialDefinition("quote"))
+        .build();
+  }
+
   @SeededTest
   void delayedDefineDoesNotRecreateDeletedFact(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      context.defineQuote();
-      DefineRequest request =
-          DefineRequest.newBuilder()
-              .addDefinitions(context.catalog.getInitialDefinition("quote"))
-              .build();
+      DefineRequest request = defineQuote(context);
       callWithHeldCopy(context, api -> api.define(request));
       context.writeChange(Change.newBuilder().setDeleteFact("quote").build());
 
@@ -55,11 +59,7 @@ class DelayedCallTest {
   @SeededTest
   void replyOfAnEarlierTermDoesNotCompleteARepeatedDefine(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      context.defineQuote();
-      DefineRequest request =
-          DefineRequest.newBuilder()
-              .addDefinitions(context.catalog.getInitialDefinition("quote"))
-              .build();
+      DefineRequest request = defineQuote(context);
       Network.Filter fromOldLeader = matchPeerMessages(SHARD_LEADER, 1);
       Network.Filter toNewLeader = matchPeerMessages(1, 0);
       context.network.holdMessages(fromOldLeader);
