@@ -158,9 +158,26 @@ final class FactInspector {
   }
 
   /** Call once every write before the request has applied. */
-  ScanFactsResponse scanFacts(ScanFactsRequest request) {
+  /** Answers once the deletes and redefinitions of the page's facts have applied. */
+  void scanFacts(
+      ScanFactsRequest request, Consumer<ScanFactsResponse> onResponse, Runnable onLeaderStop) {
     LongArrayList page = new LongArrayList();
     long pageEnd = leader.store.getTable().collectPage(request.getCursor(), Pages.PAGE_SIZE, page);
+    boolean mustWait = false;
+    for (int index = 0; index < page.size(); index++) {
+      long hash = page.getLong(index);
+      mustWait |= leader.definitions.absorbRootRow(hash) != 0 && leader.log.isPending(hash);
+    }
+    Runnable respond = () -> onResponse.accept(describePage(request, page, pageEnd));
+    if (mustWait) {
+      leader.log.afterApplied(respond, onLeaderStop);
+    } else {
+      respond.run();
+    }
+  }
+
+  private ScanFactsResponse describePage(
+      ScanFactsRequest request, LongArrayList page, long pageEnd) {
     ScanFactsResponse.Builder response = ScanFactsResponse.newBuilder();
     long nextCursor = Pages.visitPage(page, pageEnd, hash -> addFact(hash, request, response));
     return response.setNextCursor(nextCursor).build();

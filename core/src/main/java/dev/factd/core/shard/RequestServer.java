@@ -65,7 +65,12 @@ final class RequestServer {
               refuse);
       case SCAN ->
           leader.log.afterApplied(
-              () -> replier.accept(reply.setScan(inspector.scanFacts(request.getScan()))), refuse);
+              () ->
+                  inspector.scanFacts(
+                      request.getScan(),
+                      response -> replier.accept(reply.setScan(response)),
+                      refuse),
+              refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
       case REQUEST_NOT_SET -> refuse.run();

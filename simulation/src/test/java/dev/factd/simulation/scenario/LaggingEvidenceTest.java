@@ -18,7 +18,9 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.VersionedKey;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Network;
@@ -145,6 +147,25 @@ class LaggingEvidenceTest {
     worker.close();
     context.putEvidence("rate", 2);
     return context;
+  }
+
+  @SeededTest
+  void scanListsNoFactWhoseDeleteTheLeaderHasNotYetLogged(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      // More deletes than the leader logs in one step.
+      WriteRequest.Builder deletes = WriteRequest.newBuilder();
+      for (int index = 0; index < 1_000; index++) {
+        context.defineFact("quote/" + index, Key.ofEvidence("rate"));
+        deletes.addChanges(Change.newBuilder().setDeleteFact("quote/" + index));
+      }
+      pauseShardLeader(context);
+      context.waitFor(context.getApi(0).write(context.writer.assignWriteId(deletes)));
+
+      ScanFactsResponse response =
+          context.callWithRetries(api -> api.scanFacts(ScanFactsRequest.getDefaultInstance()));
+
+      assertThat(response.getFactsList()).isEmpty();
+    }
   }
 
   private static void pauseShardLeader(TestCluster context) {
