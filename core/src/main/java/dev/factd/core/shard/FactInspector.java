@@ -157,8 +157,10 @@ final class FactInspector {
     }
   }
 
-  /** Call once every write before the request has applied. */
-  /** Answers once the deletes and redefinitions of the page's facts have applied. */
+  /**
+   * Call once every write before the request has applied. Answers once the deletes and
+   * redefinitions of the page's facts have applied too.
+   */
   void scanFacts(
       ScanFactsRequest request, Consumer<ScanFactsResponse> onResponse, Runnable onLeaderStop) {
     LongArrayList page = new LongArrayList();
