@@ -33,6 +33,12 @@ a gap of 4,409 ms, while their shards had committed for the same worker since 11
 - **The report computes gaps from all requests**, and takes the whole length of each gap that overlaps the window. Clipping gaps to the window
   would be less strict.
 
+A reader who had not written the change checked the report. The old code could only overstate a gap, by leaving out successes. The new code
+reads every request that overlaps a request in the window, so it finds each gap that the old one found and that really had no success. A gap
+that lies wholly outside the window now counts for that fault no longer, which is the definition in docs/benchmark.md. One weakness is
+older: any success of the same client and shard ends a gap, so a few results that wait for seconds do not show. That was the real bug above. Gaps from the two
+reports are not comparable, which is why the table has both for 0.1.0.
+
 Five alternating runs of `node-faults.json` on 32 vCPUs that ran nothing else, in ms. The first row is from three earlier runs.
 
 | Code | Commit gap, pauses | Commit gap, kill | Write gap, pauses | Write gap, kill |

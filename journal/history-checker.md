@@ -79,7 +79,7 @@ that it leads, and two claims of one term fail the run.
 
 ## Earlier runs
 
-None had a violation, and all converged. [docs/verification.md](../docs/verification.md) has the method and the present figures.
+None had a violation, and all but the seven below converged. [docs/verification.md](../docs/verification.md) has the method and the present figures.
 Three runs were stopped unfinished when a fix superseded their commit: seeds 305 and 306, and 326.
 
 | Commit | `factd verify` seeds | Minutes | Node and outbox faults | Operations checked |
@@ -89,6 +89,10 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | `5b4f587` | 201 to 212 | 24 | 140 | 6,865,226 |
 | `bf341ea` | 301 to 304 | 8 | not summed | not summed |
 | `956e052` | 321 to 325, 327, 328 | 14 | not summed | not summed |
+| `aaab202` | 341 to 348 | 16 | 43 | 2,161,943 |
+| `06bb20c` | 501 to 506 | 12 | 43 | 2,039,915 |
+| `deb1765` | 507, 508, with membership faults | 4 | not summed | not summed |
+| `f6ce6cc` | 601 to 631; 507 and 701 to 716 with membership faults | 96 | 600 | 30,290,932 |
 
 | Commit | Seed on separate machines | Operations checked |
 | --- | --- | --- |
@@ -96,5 +100,19 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | `2cb8de0` | 202 | 11,404,798 |
 | `bf341ea` | 401 | 14,379,185 |
 | `956e052` | 403, 404, 405 | 15,422,928; 15,109,832; 16,306,441 |
+| `aaab202` | 407, 408 | 15,377,801; 16,527,168 |
+| `f3c38cc` | 511 | 12,910,051 |
+| `f6ce6cc` | 521 | 10,872,925 |
 
 The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of these runs found. Only [large ranges of simulation seeds](simulation.md#large-seed-ranges) did.
+
+## Runs with many membership changes
+
+The default mix has about one membership change in 120 s. `--faults add_node,remove_node,wipe_node,rollback_node,kill_node,partition` has five, and its first seed failed.
+
+| Seed, commit | Symptom | Cause |
+| --- | --- | --- |
+| 507, `deb1765` | A shard never elected a leader | Only the new voter had the last entries, and the two others had configurations without it. SOFAJRaft refuses a pre-vote from outside the receiver's configuration. One partition and one dead node suffice. The simulated Raft grants such votes, so no seed could find it. `RaftNode` now grants the pre-vote to a newer log. |
+| 613, 623, 703, 706, 709, 716, `f6ce6cc` | A new node's port was in use | Those machines take ephemeral ports from 16384 to 32767, where local clusters have theirs. Later runs used a network namespace with Linux's default range, with the same seeds and options, and passed. |
+| 905, `a2f5096` | No fact converged | The run had removed every founding node, and the final read timed out on a founder's address. The likely cause is that its client starts from the founders' endpoints. Not fixed. |
+| 914, `a2f5096` | Node 5 never became ready | Open. It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. |

@@ -40,8 +40,15 @@ log record of 2 bytes for each entry that writes a key twice; it was not timed.
 The simulation's oracle uses `version`: a put that owns its version is the only candidate value. Before, it could not recompute 0.6 to
 0.8% of the commits of 900 seeds.
 
+An independent review found no path on which the index before such an entry is a write: both are appended in one term and in order, and after a
+dropped entry that term appends nothing more. It also found none on which a closure that arrives in parts makes a record current too early, since a missing segment is never current.
+
 ## Definitions
 
+- A define without `base_revision` runs once in each term, but its node sends it again to each new leader. The late reply of the old leader
+  then completed the call, and the queued copy recreated the fact after the caller's delete (simulation seed 8450844). A reply now repeats
+  the request's term, and only the highest term that was sent completes a define. Giving every define a `base_revision` would also work, but
+  a caller that makes one attempt could then get `REQUEST_EXPIRED`.
 - A new shard leader whose evidence table lagged saw a redefinition but not the delete after it, and created the fact again. It now
   defers creations, and its sweep, until its first barrier.
 - The root group cannot refuse a redefinition whose hash collides with a first definition, so the node asks the shard's leader before

@@ -104,6 +104,24 @@ Two more faults were fixed with it:
   from the replica's own configuration. Lowering now needs enough replies from the configuration that set the floor too.
 - A survey never asked a restored voter twice, so it never learned that a silent one had been removed (seed 4258731). It now asks again after its timeout.
 
+### Independent review
+
+A reader who had not written the fix found no counterexample. It rests on three facts: the position is committed, so a majority of the
+layout's voters holds it; a log with a later term contains it; and a node opens replicas only from a layout that is newer than its start,
+so an old disk learns the position too. On real processes, after a completed move and with one node's shard directories replaced by copies from before it:
+
+| Case | Result |
+| --- | --- |
+| `--trust-disk` beside one current voter | It caught up from that voter, and no definition was lost. |
+| `--force-members` with that node alone | It served its old state and took defines. They survived a restart without the flag, two added nodes, an empty disk and a second `--force-members`. |
+| A restore of a backup from after the move, then another move and a restart | Complete. A restore writes a founding layout, which has no position. |
+
+A process that was started with `--force-members` ignores the position for every replica that it opens later, so the procedure now ends with a restart.
+
+`ReopenedReplicaTest` was rewritten with the fix, and is stricter. It keeps the four assertions of the old one for both damaged nodes, adds a
+partly copied replica, and gets each reply from a real `Rejoin` in place of a fixed state. It no longer asserts that no higher term is adopted and that
+no members are forced. The empty replica now starts in term 0, so it must adopt one, and the simulation's host still throws if members are forced.
+
 ## Overrides
 
 `isDiskTrusted` sets the floor to the local term and skips the surveys. `survivors` runs the surveys among

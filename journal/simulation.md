@@ -66,6 +66,14 @@ send its answer.
   compare-and-set after the expected state had been computed, and the client then wrote. Clients now start
   no write after the load has stopped.
 
+## Changes to the tests, checked independently
+
+| Change | Verdict |
+| --- | --- |
+| The simulated Raft answers a rejected vote with its term | Right, and as strict. The production `RequestHandler` and SOFAJRaft answer every rejection so, and the simulation still stays silent when the rejoin rule refuses. No invariant or timeout changed, and all mutants are still caught. |
+| `LeaderAnswerTest` waits 100 ms in its set-up | Right, and as strict. Node 1 could not win without the define's entry. The partition and the assertions are unchanged. |
+| `ReopenedReplicaTest`, and the benchmark's `ServiceGap` | See [rejoin.md](rejoin.md#independent-review) and [failover.md](failover.md#decisions). |
+
 ## What the mutants taught
 
 - Three of 20 survived the first run. Two were in fact caught, but by other invariants than the expected
@@ -86,6 +94,12 @@ send its answer.
 | `956e052` | 300,000 from 3,000,001 | 3110978, 3112614 |
 | `956e052` | 300,000 from 4,000,001 | 4013010, 4019373, 4116601, 4221933, 4258731 |
 | `aaab202` | 300,000 from 5,000,001 | 5036571, and the 34 below |
+| `5206769` | 60,000 from 6,000,001 | None |
+| `c030699`, with the scheduler changes of `f3c38cc` | 70,110 between 7,000,001 and 7,185,000 | None |
+| `06bb20c` | 30,000 from 8,000,001 | None |
+| `f3c38cc` | 600,000 from 8,100,001 | 8450844 |
+| `f6ce6cc` | 1,200,000 from 9,000,001 | 9265824, 9720632 |
+| `a2f5096` | 1,200,000 from 11,000,001 | 11233398, 11593629 |
 
 The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores run 300,000 seeds in 3.5 minutes, and each such range found something new.
 
@@ -97,5 +111,9 @@ The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores ru
 | 4221933 | No root leader | The simulated Raft sends no vote rejection, so the only electable node stayed nine terms behind a lagging candidate. It now returns its term, as Raft does. |
 | 4258731 | A joining node waits for ever for a removed voter | A survey never asks a restored voter again, so it never learns of the removal. Fixed; see rejoin.md. |
 | 5036571 | P1: two entries at one index | The injector emptied two founders' disks at once, because it took the first, crashed and no longer a voter, as caught up. The injector is unchanged; the empty voters now wait for the learners. |
+| 8450844 | A deleted fact came back | A deposed leader's reply completed a define whose copy for the next term was still queued. Fixed; see [late-attempts.md](late-attempts.md#definitions). |
+| 9265824, 9720632 | A scan listed a deleted fact as STALE | A lookup first logs the fact's root row, and a scan did not. It now does so for its page. A fact that a redefinition creates is in no page until it is logged, so a scan can still omit it; that needs a wait for `StaleFinder`. |
+| 11233398 | P1: two entries at one index | Beyond P1. Node 2 was wiped just after it had left the voters, so the injector took it as caught up, and gave node 1 an old disk 65 ms later. Node 0 lagged behind the change. The injector is unchanged. |
+| 11593629 | A shard with one replica has no leader during its move from node 0 to node 2 | Open. Node 2 led, then node 0, which stepped down. The guess: node 0 appended the configuration without itself and so no longer campaigns, while node 2 lacks that entry and needs its vote. Raft lets such a node campaign until the entry commits; SOFAJRaft's pre-vote and the simulated Raft do not. |
 
 The other 34 seeds of `aaab202` stalled because of the first fix for 3112614, which has been replaced.
