@@ -108,7 +108,7 @@ The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of thes
 
 ## Runs with many membership changes
 
-The default mix has about one membership change in 120 s. `--faults add_node,remove_node,wipe_node,rollback_node,kill_node,partition` has five, and its first seed failed.
+The default mix has 1.5 membership changes in 120 s. `--faults add_node,remove_node,wipe_node,rollback_node,kill_node,partition` has five, and its first seed failed.
 
 | Seed, commit | Symptom | Cause |
 | --- | --- | --- |
