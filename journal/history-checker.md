@@ -115,4 +115,4 @@ The default mix has 1.5 membership changes in 120 s. `--faults add_node,remove_n
 | 507, `deb1765` | A shard never elected a leader | Only the new voter had the last entries, and the two others had configurations without it. SOFAJRaft refuses a pre-vote from outside the receiver's configuration. One partition and one dead node suffice. The simulated Raft grants such votes, so no seed could find it. `RaftNode` now grants the pre-vote to a newer log. |
 | 613, 623, 703, 706, 709, 716, `f6ce6cc` | A new node's port was in use | Those machines take ephemeral ports from 16384 to 32767, where local clusters have theirs. Later runs used a network namespace with Linux's default range, with the same seeds and options, and passed. |
 | 905, `a2f5096` | No fact converged | The run had removed every founding node, and the final read timed out on a founder's address. The likely cause is that its client starts from the founders' endpoints. Not fixed. |
-| 914, `a2f5096` | Node 5 never became ready | Open. It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. |
+| 914, `a2f5096` | Node 5 never became ready | Open. It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. A hypothesis from reading SOFAJRaft's `Replicator`, not reproduced: a probe's rejection arrives after an `InstallSnapshot` that the follower refused. It discards that call and leaves the state `Snapshot`, so every later `installSnapshot` returns at once, and heartbeats succeed because the log is compacted. Restarting a replicator that lags with no call outstanding would end it. |
