@@ -59,6 +59,9 @@ These peaks are of 4 to 6 s without a warm-up, so they are lower than those of `
 thread times or a host wait of 32 s. Fifteen shards halved the evidence writes, so nine stay. `deep-chain.json` pays for the delays: its storms took
 603 and 956 ms instead of 558 and 862 (one run each).
 
+**The gain at peak did not carry over.** With its warm-up, `bench/compare` gave 474,000 to 518,000 commits/s, against 476,000 to 490,000 before.
+The delays seem to help only while the code is cold. The lasting gain is 3 to 5% of the servers' CPU time.
+
 Shorter steps in `StaleFinder` were reverted. With them the first storm took 3.53 s instead of 3.37, probably because a lane that is
 still being filled starts only its lowest depth.
 
