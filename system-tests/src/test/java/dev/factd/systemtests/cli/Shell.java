@@ -23,6 +23,8 @@ final class Shell implements AutoCloseable {
       set -euo pipefail
       clean_up() {
         kill $(jobs -p) 2>/dev/null || true
+        # A node still writes to its data directory while it hands over its leaderships.
+        wait
         find "$TEST_DIRECTORY" -name cluster.json | while read -r settings; do
           "$TEST_FACTD" cluster stop --directory "$(dirname "$settings")" >&2
         done
