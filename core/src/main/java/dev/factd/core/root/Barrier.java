@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.BarrierVariant.Target;
@@ -43,6 +44,8 @@ public final class Barrier {
   private final Host host;
   private final Pacing pacing = new Pacing();
   private final WaiterQueue waiters;
+  private final CoalescedTask roundStart;
+  private final CoalescedTask roundTimer;
   private final LeadershipChecks leadershipChecks;
 
   // Rounds that have enough replies, and wait for the evidence table to reach their revision.
@@ -59,9 +62,7 @@ public final class Barrier {
   private long timedRound;
   private long timedStartNanos;
 
-  private boolean isTimerSet;
   private boolean isRoundNeeded;
-  private boolean isStartQueued;
   private volatile boolean isHealthy;
 
   Barrier(
@@ -77,6 +78,8 @@ public final class Barrier {
     this.table = table;
     this.variant = variant;
     this.host = host;
+    this.roundStart = new CoalescedTask(loop, this::startRoundIfDue);
+    this.roundTimer = new CoalescedTask(loop, this::startRoundIfDue);
     String message = "node " + nodeId + " has not caught up with a majority of the root voters";
     this.waiters = new WaiterQueue(message);
     this.leadershipChecks = new LeadershipChecks(message + " and of the shard");
@@ -126,15 +129,8 @@ public final class Barrier {
 
   private void requestRound() {
     isRoundNeeded = true;
-    if (!isStartQueued) {
-      isStartQueued = true;
-      // Waiters that are already in the loop's queue share the round.
-      loop.execute(
-          () -> {
-            isStartQueued = false;
-            startRoundIfDue();
-          });
-    }
+    // Waiters that are already in the loop's queue share the round.
+    roundStart.queueRun();
   }
 
   /** Rounds overlap, so that a long round trip does not add up to its double. */
@@ -149,14 +145,8 @@ public final class Barrier {
           || (isHealthy && elapsedNanos >= pacing.getOverlapNanos())) {
         startRound();
       }
-    } else if (!isTimerSet) {
-      isTimerSet = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            isTimerSet = false;
-            startRoundIfDue();
-          });
+    } else {
+      roundTimer.scheduleRun(delayNanos);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
@@ -24,6 +25,7 @@ final class RootLeader {
   private final ConsensusGroup group;
   private final EventLoop loop;
   private final Pacing pacing;
+  private final CoalescedTask flush;
   private final LeaderDirectory directory;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
@@ -35,7 +37,6 @@ final class RootLeader {
   private long bytesInFlight;
   private int entriesInFlight;
   private long flushedNanos;
-  private boolean isFlushQueued;
   private boolean isStopped;
 
   RootLeader(
@@ -51,6 +52,7 @@ final class RootLeader {
     this.term = term;
     this.group = group;
     this.loop = loop;
+    this.flush = new CoalescedTask(loop, this::flushEntry);
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
   }
 
@@ -109,21 +111,15 @@ final class RootLeader {
   }
 
   private void queueFlush() {
-    if (!isFlushQueued
+    if (!flush.isPending()
         && !unsentGroups.isEmpty()
         && entriesInFlight < MAX_ENTRIES_IN_FLIGHT
         && bytesInFlight < pacing.getRootWindowBytes()) {
-      isFlushQueued = true;
-      Runnable flush =
-          () -> {
-            isFlushQueued = false;
-            flushEntry();
-          };
       long delayNanos = flushedNanos + pacing.getRootEntryIntervalNanos() - loop.getNanoTime();
       if (delayNanos > 0) {
-        loop.schedule(delayNanos, flush);
+        flush.scheduleRun(delayNanos);
       } else {
-        loop.execute(flush);
+        flush.queueRun();
       }
     }
   }

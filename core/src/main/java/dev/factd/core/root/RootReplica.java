@@ -6,6 +6,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.BarrierMode;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.placement.Layouts;
@@ -47,6 +48,7 @@ public final class RootReplica implements StateMachine {
   private final RootState state = new RootState(new EvidenceTable());
   private final EvidenceFeed feed;
   private final SyncExchange exchange;
+  private final CoalescedTask exchangeAdvance;
   private final Barrier barrier;
   private final PendingWrites pendingWrites;
   private final LeaderTicker leaderTicker;
@@ -58,7 +60,6 @@ public final class RootReplica implements StateMachine {
   private long leaderStartRevision;
   private long appliedIndex;
   private boolean isCaughtUp;
-  private boolean isAdvanceQueued;
 
   /**
    * Creates the replica without opening it.
@@ -84,6 +85,7 @@ public final class RootReplica implements StateMachine {
     this.feed = new EvidenceFeed(nodeId, state, loop, this::applyStable);
     this.exchange =
         new SyncExchange(nodeId, incarnation, barrierMode, loop, this, feed, sender, votingTerms);
+    this.exchangeAdvance = new CoalescedTask(loop, exchange::advance);
     this.barrier = exchange.barrier;
     this.leaderTicker = new LeaderTicker(directory, sender);
     this.pendingWrites = new PendingWrites(loop, this::sendWrites);
@@ -309,14 +311,7 @@ public final class RootReplica implements StateMachine {
     if (leader != null && leader.term == term) {
       leader.onEntryCommitted(payload.length);
     }
-    if (!isAdvanceQueued) {
-      isAdvanceQueued = true;
-      loop.execute(
-          () -> {
-            isAdvanceQueued = false;
-            exchange.advance();
-          });
-    }
+    exchangeAdvance.queueRun();
   }
 
   @Override

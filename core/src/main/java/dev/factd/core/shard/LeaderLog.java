@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.protocol.Notice;
@@ -41,6 +42,8 @@ final class LeaderLog {
   private record PendingWrite(@Nullable FactRecord record, Batch batch) {}
 
   private final ShardLeader leader;
+  private final CoalescedTask flush;
+  private final CoalescedTask flushTimer;
   private final ShardEntry entry = new ShardEntry();
   private final NoticeBatch.Builder notices = NoticeBatch.newBuilder();
   private final Long2ObjectOpenHashMap<PendingWrite> pendingWrites = new Long2ObjectOpenHashMap<>();
@@ -50,11 +53,11 @@ final class LeaderLog {
   private long ordinal;
   private long lastVersion;
   private long flushedNanos;
-  private boolean isFlushQueued;
-  private boolean isTimerSet;
 
   LeaderLog(ShardLeader leader, long lastVersion) {
     this.leader = leader;
+    this.flush = leader.createCoalescedTask(this::flushEntry);
+    this.flushTimer = leader.createCoalescedTask(this::queueFlush);
     this.lastVersion = lastVersion;
     this.flushedNanos = leader.loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
   }
@@ -156,29 +159,18 @@ final class LeaderLog {
   }
 
   private void queueFlush() {
-    if (isFlushQueued || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+    if (entry.getLength() == 0
+        || flush.isPending()
+        || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
     long intervalNanos =
         leader.scheduler.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
     long delayNanos = flushedNanos + intervalNanos - leader.loop.getNanoTime();
     if (openBatch.isAwaited || delayNanos <= 0) {
-      isFlushQueued = true;
-      leader.execute(
-          () -> {
-            isFlushQueued = false;
-            flushEntry();
-          });
-    } else if (!isTimerSet) {
-      isTimerSet = true;
-      leader.schedule(
-          delayNanos,
-          () -> {
-            isTimerSet = false;
-            if (entry.getLength() > 0) {
-              queueFlush();
-            }
-          });
+      flush.queueRun();
+    } else {
+      flushTimer.scheduleRun(delayNanos);
     }
   }
 
@@ -212,9 +204,7 @@ final class LeaderLog {
     }
     batch.callbacks.forEach(callback -> callback.onApplied().run());
     leader.onEntryApplied();
-    if (entry.getLength() > 0) {
-      queueFlush();
-    }
+    queueFlush();
   }
 
   void stop() {

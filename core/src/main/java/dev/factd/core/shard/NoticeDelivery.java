@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Outbox;
 import dev.factd.protocol.ConsumeResponse;
@@ -53,14 +54,15 @@ final class NoticeDelivery {
   }
 
   private final ShardLeader leader;
+  private final CoalescedTask step;
   private final Outbox outbox;
   private final Map<String, Feed> feeds = new LinkedHashMap<>();
   private long loggedNanos;
   private boolean isOutboxFull;
-  private boolean isStepQueued;
 
   NoticeDelivery(ShardLeader leader) {
     this.leader = leader;
+    this.step = leader.createCoalescedTask(this::sendNotices);
     this.outbox = leader.store.getOutbox();
     this.loggedNanos = leader.loop.getNanoTime();
   }
@@ -158,7 +160,7 @@ final class NoticeDelivery {
         return;
       }
       if (count == MAX_BATCHES_PER_STEP) {
-        queueStep();
+        step.queueRun();
         return;
       }
       NoticeBatch stored = outbox.readBatchAfter(feed.sentVersion);
@@ -188,17 +190,6 @@ final class NoticeDelivery {
     List<Notice> matching =
         batch.getNoticesList().stream().filter(n -> n.getKey().startsWith(prefix)).toList();
     return batch.toBuilder().clearNotices().addAllNotices(matching).build();
-  }
-
-  private void queueStep() {
-    if (!isStepQueued) {
-      isStepQueued = true;
-      leader.execute(
-          () -> {
-            isStepQueued = false;
-            sendNotices();
-          });
-    }
   }
 
   /** Forgets a subscription at once, so that no cursor of it reaches one with the same name. */

@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
@@ -19,18 +20,19 @@ final class Scheduler {
   private static final int MIN_WAITING_LIMIT = 2048;
 
   private final ShardLeader leader;
+  private final CoalescedTask continuation;
 
   // Bounds the tasks that start to wait, so that a storm does not watch all its inputs at once.
   private long waitBudget = MIN_WAITS_PER_TICK;
   private boolean mayRequest = true;
   private boolean isRequested;
-  private boolean isContinuationQueued;
 
   // The last step ended for lack of time or of free workers.
   private boolean isSaturated;
 
   Scheduler(ShardLeader leader) {
     this.leader = leader;
+    this.continuation = leader.createCoalescedTask(this::continueGrants);
   }
 
   void tick() {
@@ -80,15 +82,14 @@ final class Scheduler {
     }
     isSaturated = count == STEP_SIZE || !leader.workers.canStartAny(Task.NORMAL);
     leader.leases.sendGrants();
-    if (count == STEP_SIZE && !isContinuationQueued) {
-      isContinuationQueued = true;
-      leader.execute(
-          () -> {
-            isContinuationQueued = false;
-            if (leader.replica.host.getBarrier().isHealthy()) {
-              grantLeases();
-            }
-          });
+    if (count == STEP_SIZE) {
+      continuation.queueRun();
+    }
+  }
+
+  private void continueGrants() {
+    if (leader.replica.host.getBarrier().isHealthy()) {
+      grantLeases();
     }
   }
 

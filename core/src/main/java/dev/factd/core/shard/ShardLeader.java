@@ -1,6 +1,7 @@
 package dev.factd.core.shard;
 
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
@@ -131,6 +132,11 @@ public final class ShardLeader {
 
   void schedule(long delayNanos, Runnable action) {
     loop.schedule(delayNanos, () -> runUnlessStopped(action));
+  }
+
+  /** Returns a task on the shard loop that does nothing once the term has ended. */
+  CoalescedTask createCoalescedTask(Runnable action) {
+    return new CoalescedTask(loop, () -> runUnlessStopped(action));
   }
 
   private void runUnlessStopped(Runnable action) {

@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardMessage;
@@ -12,14 +13,16 @@ final class ShardMail {
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private final ShardLeader leader;
+  private final CoalescedTask flush;
+  private final CoalescedTask flushTimer;
   private final Int2ObjectLinkedOpenHashMap<ShardMessage.Builder> drafts =
       new Int2ObjectLinkedOpenHashMap<>();
   private long draftBytes;
-  private boolean isFlushQueued;
-  private boolean isTimerSet;
 
   ShardMail(ShardLeader leader) {
     this.leader = leader;
+    this.flush = leader.createCoalescedTask(this::flushDrafts);
+    this.flushTimer = leader.createCoalescedTask(this::flushDrafts);
   }
 
   /**
@@ -33,14 +36,8 @@ final class ShardMail {
     draftBytes += byteCount;
     if (!leader.scheduler.hasBacklog()) {
       expediteDrafts();
-    } else if (!isTimerSet) {
-      isTimerSet = true;
-      leader.schedule(
-          BACKLOG_DELAY_NANOS,
-          () -> {
-            isTimerSet = false;
-            flushDrafts();
-          });
+    } else {
+      flushTimer.scheduleRun(BACKLOG_DELAY_NANOS);
     }
     return drafts.computeIfAbsent(
         targetShard,
@@ -53,14 +50,7 @@ final class ShardMail {
 
   /** Sends the drafts after the loop's queued tasks, even under a backlog. */
   void expediteDrafts() {
-    if (!isFlushQueued) {
-      isFlushQueued = true;
-      leader.execute(
-          () -> {
-            isFlushQueued = false;
-            flushDrafts();
-          });
-    }
+    flush.queueRun();
   }
 
   void addDraftBytes(int byteCount) {

@@ -1,5 +1,6 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ReadBatch;
@@ -45,6 +46,7 @@ final class StaleFinder {
   }
 
   private final ShardLeader leader;
+  private final CoalescedTask step;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final LongArrayList hashes = new LongArrayList();
   private ReverseIndex factIndex = new ReverseIndex(0);
@@ -55,10 +57,10 @@ final class StaleFinder {
   private long receivedRevision;
   private int scanGeneration;
   private boolean isAwaitingLog;
-  private boolean isStepQueued;
 
   StaleFinder(ShardLeader leader) {
     this.leader = leader;
+    this.step = leader.createCoalescedTask(this::runStep);
     this.recentChangeScan = new RecentChangeScan(leader);
   }
 
@@ -113,17 +115,20 @@ final class StaleFinder {
   }
 
   private void queueStep() {
-    if (!isStepQueued && (!jobs.isEmpty() || (isScanning() && !isAwaitingLog))) {
-      isStepQueued = true;
-      leader.execute(
-          () -> {
-            isStepQueued = false;
-            if (isScanning() && !isAwaitingLog) {
-              scanPage();
-            }
-            runJobs();
-          });
+    if (!jobs.isEmpty() || canScan()) {
+      step.queueRun();
     }
+  }
+
+  private boolean canScan() {
+    return isScanning() && !isAwaitingLog;
+  }
+
+  private void runStep() {
+    if (canScan()) {
+      scanPage();
+    }
+    runJobs();
   }
 
   /** Jobs take turns, so a small change is not queued behind a storm. */
