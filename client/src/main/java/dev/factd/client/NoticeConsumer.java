@@ -127,7 +127,8 @@ public final class NoticeConsumer implements AutoCloseable {
       }
       while (!isStopping) {
         Delivery delivery = deliveries.take();
-        if (delivery.stream() != null && !isStopping) {
+        // The removal of an ended stream's batches is not atomic, so this one may follow a gap.
+        if (delivery.stream() != null && delivery.stream().isOpen() && !isStopping) {
           deliverBatch(delivery.batch());
         }
       }

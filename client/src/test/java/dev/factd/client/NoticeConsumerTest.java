@@ -14,7 +14,10 @@ import dev.factd.protocol.SubscribeResponse;
 import io.grpc.Status;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class NoticeConsumerTest extends ClientTestBase {
@@ -54,6 +57,37 @@ class NoticeConsumerTest extends ClientTestBase {
       assertThat(versions).containsExactly(1L, 2L, 3L, 4L);
       assertThat(consumer.getTermination()).isNotDone();
     }
+  }
+
+  /** The handler takes batches from the queue while the I/O thread removes those of the stream. */
+  @RepeatedTest(3)
+  void streamThatEndsWithABacklogLosesNoNotice() throws Exception {
+    int batchCount = 100_000;
+    ConsumeResponse.Builder backlog = ConsumeResponse.newBuilder();
+    IntStream.rangeClosed(1, batchCount)
+        .forEach(version -> backlog.mergeFrom(createNotices(version, version)));
+    AtomicBoolean isHandlerSlow = new AtomicBoolean(true);
+    NoticeConsumer consumer =
+        connectPinnedClient()
+            .consume(
+                "name",
+                batch -> {
+                  recordVersions(batch);
+                  if (isHandlerSlow.get()) {
+                    LockSupport.parkNanos(10_000);
+                  }
+                });
+    var stream = cluster.consumers.takeExchange();
+    stream.respond(backlog.build());
+    stream.failStream(Status.UNAVAILABLE);
+
+    var reopenedStream = cluster.consumers.takeExchange(exchange -> exchange.request().hasHello());
+    isHandlerSlow.set(false);
+    reopenedStream.respond(backlog.build());
+    cluster.consumers.takeExchange(
+        exchange -> exchange.request().getAcknowledgements(0).getVersion() == batchCount);
+    consumer.close();
+    assertThat(versions.stream().distinct().count()).isEqualTo(batchCount);
   }
 
   @Test

@@ -13,7 +13,7 @@ public abstract class NodeStream<Q, R> {
   private final NodeConnection node;
   private final ClientCall<Q, R> call;
   private boolean isWritable = true;
-  private boolean isOpen = true;
+  private volatile boolean isOpen = true;
 
   protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method) {
     this.node = node;
@@ -47,6 +47,7 @@ public abstract class NodeStream<Q, R> {
     return node;
   }
 
+  /** Becomes false before {@link #onEnd} runs. Any thread may call it. */
   public final boolean isOpen() {
     return isOpen;
   }
