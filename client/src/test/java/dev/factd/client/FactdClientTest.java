@@ -64,6 +64,18 @@ class FactdClientTest extends ClientTestBase {
   }
 
   @Test
+  void clientReturnsToItsEndpointsWhenEveryKnownNodeIsGone() throws Exception {
+    cluster.hideNode(0);
+    cluster.partitionedIds.add(0);
+    FactdClient client = connectClient();
+    assertThat(client.getNodeStatuses()).hasSize(2);
+    cluster.killNode(1);
+    cluster.killNode(2);
+    cluster.addNode();
+    assertThat(client.get("key").getVersion()).isEqualTo(3);
+  }
+
+  @Test
   void statusesIncludeAddedAndUnreachableNodes() throws Exception {
     FactdClient client = connectClient();
     client.getTopology();

@@ -62,6 +62,7 @@ public final class FakeCluster implements AutoCloseable {
   public volatile long leaderTerm;
   public volatile long revision = 100;
   public volatile boolean isAccessDenied;
+  private final Set<Integer> hiddenIds = ConcurrentHashMap.newKeySet();
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<NodeInfo> nodes = new CopyOnWriteArrayList<>();
 
@@ -79,6 +80,11 @@ public final class FakeCluster implements AutoCloseable {
             .setId(nodeId)
             .setClientAddress("127.0.0.1:" + servers.get(nodeId).getPort())
             .build());
+  }
+
+  /** Omits a node from later topologies. It goes on serving, as a load balancer would. */
+  public void hideNode(int nodeId) {
+    hiddenIds.add(nodeId);
   }
 
   public void killNode(int nodeId) throws InterruptedException {
@@ -144,18 +150,20 @@ public final class FakeCluster implements AutoCloseable {
     public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
       // A test sets leaderId first, so no topology pairs the new term with the old leader.
       long term = leaderTerm;
+      List<NodeInfo> members =
+          nodes.stream().filter(node -> !hiddenIds.contains(node.getId())).toList();
       respond(
           responses,
           Topology.newBuilder()
               .setNodeId(nodeId)
-              .addAllNodes(nodes)
+              .addAllNodes(members)
               .setRootLeader(leaderId)
               .setRevision(revision)
               .addShards(
                   ShardInfo.newBuilder()
                       .setLeader(leaderId)
                       .setLeaderTerm(term)
-                      .addAllReplicas(nodes.stream().map(NodeInfo::getId).toList()))
+                      .addAllReplicas(members.stream().map(NodeInfo::getId).toList()))
               .build());
     }
 

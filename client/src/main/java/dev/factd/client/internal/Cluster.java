@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -368,6 +369,13 @@ public final class Cluster {
   }
 
   private void pollPeriodically() {
+    if (nodes.stream().noneMatch(NodeConnection::isConnected)) {
+      // An endpoint may be a DNS name or a load balancer, which outlives every known node.
+      updateNodes(
+          Stream.concat(
+                  nodes.stream().map(NodeConnection::getAddress), options.endpoints().stream())
+              .toList());
+    }
     refreshTopology();
     for (NodeConnection node : nodes) {
       if (!node.isHealthy()) {
