@@ -137,6 +137,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             budget,
             WriteRequests::getRequestsCount,
             WriteResponses::getResponsesCount)
+        .markRequestsAsChanges()
         .open(sink -> new StatelessSession<>(requests -> submitWrites(requests, sink)));
   }
 

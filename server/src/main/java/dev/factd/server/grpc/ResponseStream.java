@@ -49,6 +49,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
 
   private long outstandingResultCount;
   private long budgetedBytes;
+  private boolean carriesChanges;
   private boolean isReadPending;
   private boolean isHalfClosed;
   private boolean isClosed;
@@ -73,6 +74,12 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   /** The call completes right after the client's last request. */
   ResponseStream(StreamObserver<R> observer, ScheduledExecutorService loop, ResponseBudget budget) {
     this(observer, loop, budget, _ -> 0, _ -> 0);
+  }
+
+  /** A revocation then ends the call with UNKNOWN while a request has no result. */
+  ResponseStream<Q, R> markRequestsAsChanges() {
+    carriesChanges = true;
+    return this;
   }
 
   /** Opens the session, and returns the observer of the call's requests. */
@@ -198,7 +205,11 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     try {
       grant.checkNotRevoked();
     } catch (AccessDeniedException e) {
-      closeWithStatus(AuthorizationInterceptor.toStatus(e));
+      // To a client, a denial means that nothing has changed.
+      closeWithStatus(
+          carriesChanges && outstandingResultCount > 0
+              ? Status.UNKNOWN.withDescription(e.getMessage())
+              : AuthorizationInterceptor.toStatus(e));
     }
   }
 

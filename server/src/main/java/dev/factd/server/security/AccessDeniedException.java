@@ -6,7 +6,7 @@ public final class AccessDeniedException extends Exception {
 
   private final boolean isAuthenticated;
 
-  AccessDeniedException(boolean isAuthenticated, String message) {
+  public AccessDeniedException(boolean isAuthenticated, String message) {
     super(message, null, false, false);
     this.isAuthenticated = isAuthenticated;
   }

@@ -24,6 +24,7 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -66,6 +67,7 @@ final class GrpcServerTest {
   private volatile Function<WriteRequest, CompletableFuture<WriteResponse>> writeHandler;
   private volatile Consumer<WorkRequest> workHandler = _ -> {};
   private volatile ByteString lookupValue = ByteString.EMPTY;
+  private volatile Authorizer.Grant grant = () -> {};
   private GrpcServer server;
   private ManagedChannel channel;
   private FactdGrpc.FactdBlockingV2Stub stub;
@@ -94,7 +96,7 @@ final class GrpcServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
             () -> 0,
-            Authorizer.ALLOW_ALL,
+            (_, _) -> () -> grant.checkNotRevoked(),
             null);
     server.start();
     channel =
@@ -166,6 +168,22 @@ final class GrpcServerTest {
     assertThat(call.read().getResponsesList())
         .containsExactly(WriteResponse.newBuilder().setRevision(9).setSequence(1).build());
     assertThat(call.read()).isNull();
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfATokenIsRevokedDuringAWrite() throws Exception {
+    writeHandler =
+        _ -> {
+          grant =
+              () -> {
+                throw new AccessDeniedException(false, "the token has been revoked");
+              };
+          return new CompletableFuture<>();
+        };
+    var call = stub.streamWrites();
+    call.write(WriteRequests.newBuilder().addRequests(createWrite(1)).build());
+    assertThatThrownBy(call::read).hasMessage("UNKNOWN: the token has been revoked");
+    assertThatThrownBy(stub.streamWrites()::read).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test
