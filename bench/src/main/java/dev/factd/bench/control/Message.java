@@ -61,6 +61,9 @@ public sealed interface Message {
       boolean isMeasuring, Map<String, Integer> functionVersions, boolean isForwardingNotices)
       implements Request {}
 
+  /** A node was added. Clients that the participant creates from now on use these endpoints. */
+  record SetEndpoints(List<String> endpoints) implements Request {}
+
   /** Sends the workload's lookups. Those before {@code startNanos} are checked but not timed. */
   record RunOpenLoop(long warmupStartNanos, long startNanos) implements Request {}
 

@@ -8,9 +8,11 @@ import dev.factd.bench.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A participant's side of the control protocol. The calling thread executes requests, and a
@@ -51,7 +53,7 @@ final class Participant {
         new RoleContext(
             configuration,
             new Graph(configuration.workload()),
-            credentials.createClientOptions(configuration.endpoints()),
+            new AtomicReference<>(credentials.createClientOptions(configuration.endpoints())),
             directory,
             knowledge,
             connection);
@@ -63,6 +65,10 @@ final class Participant {
               case Message.DefineFacts define ->
                   new BulkRequests(context).defineFacts(define, hasBackpressure::get);
               case Message.ReadFinalFacts _ -> new BulkRequests(context).recordFinalFacts();
+              case Message.SetEndpoints(List<String> endpoints) -> {
+                context.latestClientOptions().set(credentials.createClientOptions(endpoints));
+                yield 0;
+              }
               default -> handler.handleRequest(request);
             };
         request = answerAndTakeRequest(count);

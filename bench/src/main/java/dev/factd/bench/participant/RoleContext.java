@@ -7,16 +7,22 @@ import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.HistoryWriter;
 import dev.factd.client.ClientOptions;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** What every role needs. Thread-safe. */
 record RoleContext(
     Message.Configure configuration,
     Graph graph,
-    ClientOptions clientOptions,
+    AtomicReference<ClientOptions> latestClientOptions,
     Path directory,
     RemoteKnowledge knowledge,
     Connection connection) {
+
+  ClientOptions clientOptions() {
+    return Objects.requireNonNull(latestClientOptions.get());
+  }
 
   int getIndex() {
     return configuration.index();

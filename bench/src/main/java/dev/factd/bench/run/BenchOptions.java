@@ -12,6 +12,11 @@ import picocli.CommandLine.Option;
 
 /** How to run a workload. A picocli mixin; code may also set the fields before the run. */
 public final class BenchOptions {
+  public static final double DEFAULT_REJOIN_TIMEOUT_SECONDS = 180;
+
+  /** How long a node may take to become ready after a fault. */
+  public double rejoinTimeoutSeconds = DEFAULT_REJOIN_TIMEOUT_SECONDS;
+
   private static final int LOOKUPS_PER_SECOND_PER_GENERATOR = 100_000;
   private static final int CORES_PER_PEAK_GENERATOR = 8;
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.timing.Interval;
+import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event.NodeFault;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.FaultKind;
@@ -24,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Faults {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(3);
 
   private final Run run;
   private final Partitions partitions;
@@ -116,7 +116,7 @@ public final class Faults {
   /** Adds a fault that has ended to the report, after waiting until its nodes are ready. */
   public void recordRejoin(String type, List<Integer> nodeIds, Interval interval)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + REJOIN_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + Sleeps.toNanos(run.getOptions().rejoinTimeoutSeconds);
     boolean hasRejoined = nodeIds.stream().allMatch(this::isReady);
     while (!hasRejoined && System.nanoTime() < deadlineNanos) {
       Thread.sleep(POLL_INTERVAL);

@@ -29,6 +29,7 @@ public final class Membership {
   /** {@code node} comes from {@link dev.factd.launcher.LocalCluster#startNewNode}. */
   public void addNode(LocalNode node) throws IOException, InterruptedException, TimeoutException {
     node.setDelayMillis(run.getOptions().peerDelayMillis);
+    run.getParticipants().announceEndpoints();
     changeMembership("add_node", node, client -> client.addNode(node.getNodeInfo()));
   }
 

@@ -152,6 +152,11 @@ public final class Participants implements AutoCloseable {
         });
   }
 
+  /** Sends the run's current endpoints. Does not wait, because a participant may be busy. */
+  synchronized void announceEndpoints() throws IOException {
+    sendRequests(members.stream(), new Message.SetEndpoints(run.getEndpoints()));
+  }
+
   /** Sends a request to every participant of a role, and returns the sum of their counts. */
   long requestAll(Role role, Message.Request request) throws IOException, InterruptedException {
     return sumAnswers(sendRequests(findMembers(role), request));

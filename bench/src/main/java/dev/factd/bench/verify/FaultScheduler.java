@@ -1,9 +1,11 @@
 package dev.factd.bench.verify;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.run.Measurements;
 import dev.factd.bench.run.Run;
+import dev.factd.bench.run.RunAction;
 import dev.factd.bench.verify.FaultType.Scope;
 import dev.factd.launcher.LocalNode;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
@@ -42,6 +46,7 @@ final class FaultScheduler {
   // The members that have a saved data directory.
   private final List<LocalNode> targets = new CopyOnWriteArrayList<>();
   private final Set<LocalNode> faultyNodes = ConcurrentHashMap.newKeySet();
+  private final Set<String> timeouts = new CopyOnWriteArraySet<>();
 
   FaultScheduler(List<FaultType> types) {
     this.types = types;
@@ -52,7 +57,12 @@ final class FaultScheduler {
     return injectedFaults;
   }
 
-  /** Returns after the run's window, when every fault has ended and every node is ready. */
+  /** Describes each rejoin or membership change that timed out. No fault starts after the first. */
+  Set<String> getTimeouts() {
+    return timeouts;
+  }
+
+  /** Returns when the last fault has ended, and every node is ready or has timed out. */
   void injectFaults(Run run) throws Exception {
     updateTargets(run);
     SplittableRandom random = new SplittableRandom(run.getGraph().deriveSeed("faults"));
@@ -69,7 +79,8 @@ final class FaultScheduler {
         permit.acquire();
       }
       Thread.sleep(random.nextLong(MAX_GAP_MILLIS));
-      if (drawCount >= MIN_DRAW_COUNT && System.nanoTime() >= run.getWindow().endNanos()) {
+      if (!timeouts.isEmpty()
+          || (drawCount >= MIN_DRAW_COUNT && System.nanoTime() >= run.getWindow().endNanos())) {
         break;
       }
       if (type == FaultType.SHARD_IN_MINORITY && FaultInjector.listMinorityShards(run).isEmpty()) {
@@ -81,7 +92,20 @@ final class FaultScheduler {
     for (Future<?> thread : threads) {
       thread.get();
     }
-    run.getCluster().waitUntilReady(READY_TIMEOUT);
+    runAndRecordTimeout(run, _ -> run.getCluster().waitUntilReady(READY_TIMEOUT));
+  }
+
+  /** An exception would end the run before its history is complete and checked. */
+  private void runAndRecordTimeout(Run run, RunAction action) throws Exception {
+    try {
+      action.runAction(run);
+    } catch (TimeoutException | ExecutionException e) {
+      if (!(Throwables.getRootCause(e) instanceof TimeoutException timeout)) {
+        throw e;
+      }
+      run.printProgress("timeout: %s", timeout.getMessage());
+      timeouts.add(String.valueOf(timeout.getMessage()));
+    }
   }
 
   private void updateTargets(Run run) throws IOException, InterruptedException, TimeoutException {
@@ -112,20 +136,25 @@ final class FaultScheduler {
     return run.startThread(
         "verify-" + type,
         _ -> {
-          if (new FaultInjector(run, type, random).injectFault(node)) {
-            injectedFaults.add(type);
-          } else {
-            run.printProgress("%s does not count: its precondition did not hold", type);
-          }
-          if (type.scope == Scope.MEMBERSHIP) {
-            updateTargets(run);
-          }
-          requireRejoins(run);
+          runAndRecordTimeout(run, _ -> injectFault(run, type, node, random));
           if (isNodeReserved) {
             faultyNodes.remove(node);
           }
           permits.forEach(Semaphore::release);
         });
+  }
+
+  private void injectFault(Run run, FaultType type, LocalNode node, SplittableRandom random)
+      throws Exception {
+    if (new FaultInjector(run, type, random).injectFault(node)) {
+      injectedFaults.add(type);
+    } else {
+      run.printProgress("%s does not count: its precondition did not hold", type);
+    }
+    if (type.scope == Scope.MEMBERSHIP) {
+      updateTargets(run);
+    }
+    requireRejoins(run);
   }
 
   /** Selects a node without a fault; one time in three the root leader, if that has none. */

@@ -1,5 +1,6 @@
 package dev.factd.bench.verify;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.report.Report;
@@ -77,6 +78,12 @@ public final class VerifyCommand implements Callable<Integer> {
   private List<FaultType> faultTypes = List.of(FaultType.values());
 
   @Option(
+      names = "--rejoin-timeout",
+      paramLabel = "SECONDS",
+      description = "How long a node may take to become ready after a fault. Default: 180.")
+  private double rejoinTimeoutSeconds = BenchOptions.DEFAULT_REJOIN_TIMEOUT_SECONDS;
+
+  @Option(
       names = "--server-option",
       paramLabel = "FLAG",
       description =
@@ -95,6 +102,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Workload workload = VerifyWorkload.createWorkload(seed, durationSeconds, validateCluster());
     BenchOptions options = new BenchOptions();
     options.warmupSeconds = 0;
+    options.rejoinTimeoutSeconds = rejoinTimeoutSeconds;
     options.serverArguments =
         Stream.concat(SERVER_ARGUMENTS.stream(), serverArguments.stream()).toList();
     if (workDirectory != null) {
@@ -115,6 +123,12 @@ public final class VerifyCommand implements Callable<Integer> {
       return 1;
     }
     putFaultCounts(report.json(), workload, scheduler.getInjectedFaults());
+    ArrayNode timeouts = report.json().putArray("timeouts");
+    for (String timeout : scheduler.getTimeouts()) {
+      output.printf("Seed %d failed: %s%n", seed, timeout);
+      timeouts.add(timeout);
+      report.json().put("converged", false);
+    }
     output.print(report.formatSummary());
     output.printf(
         "faults: %s %s%n", report.json().get("fault_count"), report.json().get("fault_counts"));
@@ -128,6 +142,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private Workload.Cluster validateCluster() {
     int nodes = nodeCount != null ? nodeCount : seed % 2 == 0 ? 5 : 3;
     requireOption(durationSeconds > 0, "--duration must be above 0");
+    requireOption(rejoinTimeoutSeconds > 0, "--rejoin-timeout must be above 0");
     requireOption(nodes == 3 || nodes == 5, "--nodes must be 3 or 5, but is " + nodes);
     requireOption(
         replicaCount == 3 || replicaCount == nodes,

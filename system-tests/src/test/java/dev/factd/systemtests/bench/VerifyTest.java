@@ -56,6 +56,28 @@ class VerifyTest {
   }
 
   @Test
+  void checksHistoryAndFailsAfterRejoinTimeout(@TempDir Path directory) throws IOException {
+    Path reportFile = directory.resolve("report.json");
+
+    int exitStatus =
+        runCommand(
+            "verify",
+            "--seed=1",
+            "--duration=1",
+            "--faults=kill_node",
+            "--rejoin-timeout=0.000001",
+            "--report=" + reportFile,
+            "--work-directory=" + directory);
+
+    assertThat(exitStatus).as("exit status; output:%n%s", output).isOne();
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    assertThat(report.at("/timeouts/0").asText()).contains("did not become ready after kill_node");
+    assertThat(report.get("converged").asBoolean()).isFalse();
+    assertThat(report.get("checked_operation_count").asLong()).isPositive();
+    assertThat(report.get("violation_count").asLong()).isZero();
+  }
+
+  @Test
   void rejectsMoreReplicasThanNodes() {
     assertThat(runCommand("verify", "--seed=1", "--nodes=3", "--replicas=5")).isEqualTo(2);
     assertThat(output.toString()).contains("--replicas must be 3 or the node count (3), but is 5");
