@@ -3,6 +3,7 @@ package dev.factd.bench;
 import dev.factd.checker.history.Event;
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Notice;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,6 +28,13 @@ public final class Clients {
 
   public static String getSubscriptionName(int subscriber) {
     return "bench-" + subscriber;
+  }
+
+  public static Event.NoticeKind getNoticeKind(Notice notice) {
+    if (notice.getIsDeleted()) {
+      return Event.NoticeKind.DELETED;
+    }
+    return notice.getIsUnchanged() ? Event.NoticeKind.UNCHANGED : Event.NoticeKind.CHANGED;
   }
 
   public static Event.Status toHistoryStatus(FactStatus status) {

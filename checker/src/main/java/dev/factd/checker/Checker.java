@@ -18,6 +18,7 @@ public final class Checker implements AutoCloseable {
   private static final List<Validator> VALIDATORS =
       List.of(
           new DurabilityValidator(),
+          new DeletionValidator(),
           new FreshnessValidator(),
           new CommitValidator(),
           new FenceValidator(),

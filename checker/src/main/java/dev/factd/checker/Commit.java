@@ -13,11 +13,16 @@ final class Commit {
   /** Absent if the server committed without a worker, or the worker did not record the outcome. */
   Event.@Nullable Attempt attempt;
 
-  /** The fact at the revision in its notice; absent if no notice arrived. */
+  /** The fact at the revision in its notice; absent for a delete, or if no notice arrived. */
   @Nullable Evaluation evaluation;
 
   Commit(long version) {
     this.version = version;
+  }
+
+  /** Returns whether a notice announced this version as a delete. */
+  boolean isDelete() {
+    return !notices.isEmpty() && notices.getFirst().kind() == Event.NoticeKind.DELETED;
   }
 
   /** Requires a notice. */

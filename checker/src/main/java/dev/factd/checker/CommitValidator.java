@@ -28,7 +28,7 @@ final class CommitValidator implements Validator {
     Commit commit = history.findAnnouncedCommit(attempt.version());
     long revision = commit == null ? required : Math.max(required, commit.getRevision());
     for (Event.Input input : attempt.inputs()) {
-      if (isSuperseded(history, input, revision)) {
+      if (isSuperseded(history, attempt, input, revision)) {
         history.report(
             P3_COMMIT, "an input was superseded at revision " + revision, input, attempt);
         return;
@@ -55,12 +55,15 @@ final class CommitValidator implements Validator {
     }
   }
 
-  private static boolean isSuperseded(FactHistory history, Event.Input input, long revision) {
+  private static boolean isSuperseded(
+      FactHistory history, Attempt attempt, Event.Input input, long revision) {
     if (input.version() == Event.UNKNOWN_VERSION) {
       return false;
     }
     if (!input.isFact()) {
-      return history.run.getTimeline(input.id()).getVersion(revision).revision() > input.version();
+      EvidenceTimeline timeline = history.run.getTimeline(input.id());
+      return timeline.getVersion(revision).revision()
+          > timeline.getReflectedRevision(input.version(), attempt.sendNanos());
     }
     long inputRevision = history.run.findCommitRevision(input.id(), input.version());
     return inputRevision >= 0
@@ -129,7 +132,7 @@ final class CommitValidator implements Validator {
 
   /** A commit that overlaps a write may be accepted, but not after a later lookup missed it. */
   private static void checkLateAppearance(FactHistory history, Lookup lookup) {
-    Map.Entry<Long, Commit> next = history.commits.higherEntry(lookup.version());
+    Map.Entry<Long, Commit> next = history.commits.higherEntry(history.getReflectedVersion(lookup));
     if (next == null || next.getValue().evaluation == null) {
       return;
     }

@@ -8,6 +8,7 @@ import dev.factd.checker.history.Event.Attempt;
 import dev.factd.checker.history.Event.Lookup;
 import dev.factd.checker.history.Event.Status;
 import dev.factd.checker.history.Event.Write;
+import dev.factd.checker.history.Times;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -35,9 +36,7 @@ final class DurabilityValidator implements Validator {
     for (Lookup lookup : history.lookups) {
       long minVersion =
           Math.max(accepted.getBound(lookup.startNanos()), seen.getBound(lookup.startNanos()));
-      if (lookup.status() == Status.NOT_FOUND) {
-        history.report(P1_DURABILITY, "a defined fact was not found", lookup);
-      } else if (lookup.version() < minVersion) {
+      if (history.getReflectedVersion(lookup) < minVersion) {
         history.report(
             P1_DURABILITY,
             "version " + minVersion + " was acknowledged or seen before the lookup began",
@@ -53,17 +52,18 @@ final class DurabilityValidator implements Validator {
     for (Event event : history.events()) {
       if (event instanceof Event.EvidenceRead read) {
         long minRevision = history.run().getAcknowledgedRevision(read.startNanos(), 0);
-        checkRead(history, read, read.version(), minRevision);
+        checkRead(history, read, read.version(), read.endNanos(), minRevision);
       } else if (event instanceof Event.FinalEvidence state) {
-        checkRead(history, state, state.version(), EvidenceTimeline.FINAL_REVISION);
+        checkRead(history, state, state.version(), Times.NEVER, EvidenceTimeline.FINAL_REVISION);
       }
     }
   }
 
   private static void checkRead(
-      EvidenceHistory history, Event read, long version, long minRevision) {
-    Version required = history.run().getTimeline(history.evidence()).getVersion(minRevision);
-    if (version < required.revision()) {
+      EvidenceHistory history, Event read, long version, long endNanos, long minRevision) {
+    EvidenceTimeline timeline = history.run().getTimeline(history.evidence());
+    Version required = timeline.getVersion(minRevision);
+    if (timeline.getReflectedRevision(version, endNanos) < required.revision()) {
       history.report(P1_DURABILITY, "the read misses an acknowledged write", read, required);
     }
   }

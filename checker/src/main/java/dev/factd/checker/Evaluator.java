@@ -2,6 +2,7 @@ package dev.factd.checker;
 
 import dev.factd.checker.EvidenceTimeline.Alternative;
 import dev.factd.checker.EvidenceTimeline.Version;
+import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -196,13 +197,12 @@ final class Evaluator {
       addRevisions(version.revision(), version.untilRevision(), evidence);
       addSendTimes(version.sendNanos(), version.nextSendNanos());
       hasOverwrite |= timeline.isOverwrite(version);
-      if (version.alternatives().isEmpty()) {
-        return version.digest();
-      }
-      isUncertain = true;
-      return assumptions == null
-          ? version.digest()
-          : assumptions.getDigest(evidence, version, revision);
+      isUncertain |= !version.alternatives().isEmpty();
+      long digest =
+          assumptions == null || version.alternatives().isEmpty()
+              ? version.digest()
+              : assumptions.getDigest(evidence, version, revision);
+      return digest == Event.DELETED_DIGEST ? 0 : digest;
     }
 
     @Override

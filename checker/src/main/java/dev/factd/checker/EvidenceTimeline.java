@@ -26,7 +26,11 @@ final class EvidenceTimeline {
       long digest,
       long sendNanos,
       long nextSendNanos,
-      List<Alternative> alternatives) {}
+      List<Alternative> alternatives) {
+    boolean isDeleted() {
+      return digest == Event.DELETED_DIGEST;
+    }
+  }
 
   /**
    * A write whose effect nobody saw, which may have been the value before {@code untilRevision}.
@@ -59,6 +63,19 @@ final class EvidenceTimeline {
   Version getVersion(long revision) {
     int index = Arrays.binarySearch(revisions, revision);
     return versions[index >= 0 ? index : -index - 2];
+  }
+
+  /**
+   * Returns the revision of the newest write that a read of {@code version} may reflect. An absent
+   * record has version 0, which reflects any delete that may have been sent by {@code endNanos}.
+   */
+  long getReflectedRevision(long version, long endNanos) {
+    for (int i = versions.length - 1; version == 0 && i > 0; i--) {
+      if (versions[i].isDeleted() && !Times.isBefore(endNanos, versions[i].sendNanos())) {
+        return revisions[i];
+      }
+    }
+    return version;
   }
 
   /** Returns whether {@code version} replaced a written value. */

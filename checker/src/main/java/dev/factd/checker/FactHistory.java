@@ -2,10 +2,13 @@ package dev.factd.checker;
 
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.Attempt;
+import dev.factd.checker.history.Event.Deletion;
 import dev.factd.checker.history.Event.Lookup;
 import dev.factd.checker.history.Event.Notice;
 import dev.factd.checker.history.Event.Status;
+import dev.factd.checker.history.Times;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,6 +25,9 @@ final class FactHistory {
   final List<Notice> notices;
   final List<Attempt> attempts = new ArrayList<>();
   final List<Attempt> acceptedAttempts = new ArrayList<>();
+
+  /** Ascending by revision. */
+  final List<Deletion> deletions = new ArrayList<>();
 
   /** The lookups that were not refused. */
   final List<Lookup> lookups = new ArrayList<>();
@@ -42,10 +48,11 @@ final class FactHistory {
     List<Event> events = run.index.readFactEvents(fact);
     notices.forEach(notice -> addCommit(notice.version()).notices.add(notice));
     events.forEach(this::addEvent);
+    deletions.sort(Comparator.comparingLong(Deletion::revision));
     findings.operationCount.add(
         notices.size() + events.size() - leaderships.size() - (finalState == null ? 0L : 1L));
     for (Commit commit : commits.values()) {
-      if (!commit.notices.isEmpty()) {
+      if (!commit.notices.isEmpty() && !commit.isDelete()) {
         commit.evaluation = evaluator.evaluate(fact, commit.getRevision());
       }
     }
@@ -75,6 +82,32 @@ final class FactHistory {
     return Math.max(announcedVersions.getBound(lookup.startNanos()), lookup.knownVersion());
   }
 
+  /** Returns the last deletion that may have been sent before {@code lookup} ended. */
+  @Nullable Deletion findLastDeletion(Lookup lookup) {
+    for (int i = deletions.size() - 1; i >= 0; i--) {
+      if (!Times.isBefore(lookup.endNanos(), deletions.get(i).sendNanos())) {
+        return deletions.get(i);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the newest version that the answer to {@code lookup} may reflect. After a delete the
+   * fact has version 0, which reflects every version before its next commit.
+   */
+  long getReflectedVersion(Lookup lookup) {
+    Deletion deletion = lookup.version() == 0 ? findLastDeletion(lookup) : null;
+    if (deletion == null) {
+      return lookup.version();
+    }
+    return commits.values().stream()
+        .takeWhile(each -> each.evaluation == null || each.getRevision() < deletion.revision())
+        .mapToLong(each -> each.version)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the node that granted {@code lease}, or {@link Event#ANY_NODE} if it is unknown. */
   int findGrantingNode(Event.Lease lease) {
     for (Event.Leadership leadership : leaderships) {
@@ -88,7 +121,7 @@ final class FactHistory {
   /** Returns the commit of {@code version} if a notice gave its revision. */
   @Nullable Commit findAnnouncedCommit(long version) {
     Commit commit = commits.get(version);
-    return commit == null || commit.notices.isEmpty() ? null : commit;
+    return commit == null || commit.evaluation == null ? null : commit;
   }
 
   /** Returns whether an evaluation at the revision of an announced commit meets the condition. */
@@ -128,6 +161,8 @@ final class FactHistory {
       finalState = state;
     } else if (event instanceof Event.Leadership leadership) {
       leaderships.add(leadership);
+    } else if (event instanceof Deletion deletion) {
+      deletions.add(deletion);
     } else if (event instanceof Attempt attempt) {
       attempts.add(attempt);
       if (attempt.outcome() == Event.AttemptOutcome.ACCEPTED) {

@@ -30,7 +30,7 @@ final class NoticeValidator implements Validator {
     }
     for (Lookup lookup : history.lookups) {
       long announcedVersion = history.getAnnouncedVersion(lookup);
-      if (lookup.version() < announcedVersion) {
+      if (history.getReflectedVersion(lookup) < announcedVersion) {
         history.report(
             P4_NOTICE,
             "version " + announcedVersion + " was announced before the lookup began",
@@ -45,7 +45,7 @@ final class NoticeValidator implements Validator {
     long deliveredMask = 0;
     for (Notice notice : commit.notices) {
       Notice first = commit.notices.getFirst();
-      if (notice.revision() != first.revision() || notice.isUnchanged() != first.isUnchanged()) {
+      if (notice.revision() != first.revision() || notice.kind() != first.kind()) {
         history.report(P4_NOTICE, "two notices of one version differ", first, notice);
       }
       deliveredMask |= 1L << notice.subscriber();

@@ -5,12 +5,13 @@ package dev.factd.checker;
  * records have dense ids from 0, and the graph has no cycle. Called from many threads at once.
  *
  * <p>Every other cause of staleness is modelled as evidence. A function's version is an evidence id
- * that all its facts read, and an upgrade is a write to that id.
+ * that all its facts read, and an upgrade is a write to that id. So are a fact's definition and its
+ * invalidations.
  */
 public interface Oracle {
   /** The values of one evaluation's inputs. Each read adds a dependency. */
   interface Inputs {
-    /** Returns 0 for a record that has not been written. */
+    /** Returns 0 for a record that is absent. */
     long readEvidence(int evidence);
 
     long readFact(int fact);

@@ -47,8 +47,8 @@ final class ValueValidator implements Validator {
       return;
     }
     Commit commit = history.commits.get(lookup.version());
-    if (commit == null) {
-      history.report(WRONG_VALUE, "VALID without a version", lookup);
+    if (commit == null || commit.isDelete()) {
+      history.report(WRONG_VALUE, "VALID without the version of a commit", lookup);
     } else if (!isValueOf(history, commit, lookup.digest(), lookup.endNanos())) {
       history.report(WRONG_VALUE, "the value is not that of its version", lookup, commit);
     }
@@ -84,16 +84,19 @@ final class ValueValidator implements Validator {
   }
 
   private static void checkUnchangedFlag(FactHistory history, Commit commit) {
-    if (commit.notices.isEmpty() || !commit.notices.getFirst().isUnchanged()) {
+    if (commit.notices.isEmpty()
+        || commit.notices.getFirst().kind() != Event.NoticeKind.UNCHANGED) {
       return;
     }
     var entry = history.commits.lowerEntry(commit.version);
-    if (entry == null || entry.getValue().evaluation == null) {
+    if (entry == null || entry.getValue().notices.isEmpty()) {
       return;
     }
     Commit previous = entry.getValue();
-    if (!history.isPossible(
-        commit, now -> history.isPossible(previous, before -> before.digest() == now.digest()))) {
+    if (previous.isDelete()
+        || !history.isPossible(
+            commit,
+            now -> history.isPossible(previous, before -> before.digest() == now.digest()))) {
       history.report(WRONG_VALUE, "the notice calls a changed value unchanged", commit, previous);
     }
   }

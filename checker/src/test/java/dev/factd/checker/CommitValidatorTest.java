@@ -77,7 +77,7 @@ class CommitValidatorTest extends HistoryFixture {
   void acceptsCommitWithoutWorker() throws IOException {
     addNotice(ROUNDED, 5, 1, 50);
     addRepairedChange();
-    events.add(new Event.Notice(ROUNDED, 0, toNanos(150), 6, 2, true));
+    events.add(new Event.Notice(ROUNDED, 0, toNanos(150), 6, 2, Event.NoticeKind.UNCHANGED));
     addLookup(ROUNDED, 160, Status.VALID, 6, 7);
     assertLegal();
   }

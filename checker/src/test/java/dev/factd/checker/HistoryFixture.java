@@ -166,7 +166,8 @@ abstract class HistoryFixture {
   }
 
   void addNotice(int fact, long version, long revision, long receiveMs) {
-    events.add(new Event.Notice(fact, 0, toNanos(receiveMs), version, revision, false));
+    events.add(
+        new Event.Notice(fact, 0, toNanos(receiveMs), version, revision, Event.NoticeKind.CHANGED));
   }
 
   void addFault(Event.FaultKind kind, int target, long startMs, long endMs) {

@@ -41,7 +41,7 @@ class ValueValidatorTest extends HistoryFixture {
   @Test
   void detectsFalseUnchangedFlag() throws IOException {
     addWrite(RATE, 2, 100, 2);
-    events.add(new Event.Notice(COST, 0, toNanos(150), 2, 2, true));
+    events.add(new Event.Notice(COST, 0, toNanos(150), 2, 2, Event.NoticeKind.UNCHANGED));
     assertBrokenRules(Rule.WRONG_VALUE);
   }
 

@@ -116,9 +116,13 @@ public final class FactFunctionModel {
     return Ints.concat(references, listSwitchedInputs(fact, switchDigests));
   }
 
-  /** Reads the fact's inputs, in at most two batches, and returns the digest of its value. */
-  public long computeDigest(int fact, InputReader reader) {
-    long keyHash = Hashes.combine(valueSeed, fact);
+  /**
+   * Reads the fact's inputs, in at most two batches, and returns the digest of its value.
+   *
+   * @param parameter the decimal number in the definition's parameters, or 0 if they are empty
+   */
+  public long computeDigest(int fact, long parameter, InputReader reader) {
+    long keyHash = Hashes.combine(valueSeed, fact) + parameter;
     long[] staticDigests = reader.readDigests(listStaticInputs(fact));
     long hash = combineAll(keyHash, staticDigests);
     if (switchedInputCount > 0) {

@@ -31,6 +31,11 @@ public record Family(String name, boolean isFact, int firstId, int count, int va
     return Values.decodeDigest(value, valueBytes);
   }
 
+  /** Returns 0 for version 0, which an absent record has. */
+  public long decodeDigest(long version, ByteString value) {
+    return version == 0 ? 0 : decodeDigest(value);
+  }
+
   /** Returns the input reference, as defined by {@link FactFunctionModel}, of an index. */
   int getReference(int index) {
     return isFact ? ~(firstId + index) : firstId + index;

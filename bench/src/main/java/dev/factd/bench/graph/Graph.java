@@ -22,9 +22,11 @@ public final class Graph implements Oracle {
   private final Family[] factFamilies;
   private final FactFunctionModel[] functions;
   private final int recordCount;
+  private final boolean hasDefinitionChanges;
 
   public Graph(Workload workload) {
     seed = workload.seed();
+    hasDefinitionChanges = workload.hasDefinitionChanges();
     List<Family> evidence = new ArrayList<>();
     workload
         .evidence()
@@ -130,7 +132,7 @@ public final class Graph implements Oracle {
     return Values.toDigest(hash, getEvidenceFamily(evidence).valueBytes());
   }
 
-  /** Returns the number of evidence records, without the ids that model function versions. */
+  /** Returns the number of evidence records, without the ids that model other changes. */
   public int getRecordCount() {
     return recordCount;
   }
@@ -140,6 +142,16 @@ public final class Graph implements Oracle {
     return recordCount + findFamilyIndex(factFamilies, family.firstId());
   }
 
+  /** Returns the evidence id that models a fact's definition. Its digest is the parameter. */
+  public int getDefinitionId(int fact) {
+    return recordCount + functions.length + 2 * fact;
+  }
+
+  /** Returns the evidence id that models a fact's invalidations. */
+  public int getInvalidationId(int fact) {
+    return getDefinitionId(fact) + 1;
+  }
+
   @Override
   public int getFactCount() {
     return factFamilies[factFamilies.length - 1].getEndId();
@@ -147,15 +159,21 @@ public final class Graph implements Oracle {
 
   @Override
   public int getEvidenceCount() {
-    return recordCount + functions.length;
+    return getDefinitionId(hasDefinitionChanges ? getFactCount() : 0);
   }
 
   @Override
   public long computeDigest(int fact, Inputs inputs) {
     int functionIndex = findFamilyIndex(factFamilies, fact);
     inputs.readEvidence(recordCount + functionIndex);
+    long parameter = 0;
+    if (hasDefinitionChanges) {
+      inputs.readEvidence(getInvalidationId(fact));
+      parameter = inputs.readEvidence(getDefinitionId(fact));
+    }
     return functions[functionIndex].computeDigest(
         fact,
+        parameter,
         references -> {
           long[] digests = new long[references.length];
           for (int index = 0; index < digests.length; index++) {
@@ -179,6 +197,11 @@ public final class Graph implements Oracle {
 
   @Override
   public String getEvidenceKey(int evidence) {
+    if (evidence >= getDefinitionId(0)) {
+      int fact = (evidence - getDefinitionId(0)) / 2;
+      return (evidence == getDefinitionId(fact) ? "definition " : "invalidation ")
+          + getFactKey(fact);
+    }
     return evidence < recordCount
         ? getEvidenceFamily(evidence).getKey(evidence)
         : "function " + factFamilies[evidence - recordCount].name();

@@ -86,7 +86,7 @@ final class SubscriberHandler implements RoleHandler {
               receiveNanos,
               version,
               notice.getRevision(),
-              notice.getIsUnchanged()));
+              Clients.getNoticeKind(notice)));
       if (isMeasuring) {
         samples.append(
             new NoticeSample(

@@ -128,9 +128,13 @@ final class WorkerHandler implements RoleHandler {
       throws InterruptedException {
     Computation computation = new Computation(function.getFamily().parseId(factContext.getKey()));
     factContext.setAttachment(computation);
+    ByteString parameters = factContext.getParameters();
+    long parameter = parameters.isEmpty() ? 0 : Long.parseLong(parameters.toStringUtf8());
     computation.digest =
         function.computeDigest(
-            computation.fact, references -> readDigests(references, factContext, computation));
+            computation.fact,
+            parameter,
+            references -> readDigests(references, factContext, computation));
     if (isMeasuring) {
       long nominalNanos = function.computeSleepNanos(computation.fact);
       long startNanos = System.nanoTime();
@@ -157,7 +161,8 @@ final class WorkerHandler implements RoleHandler {
     for (int index = 0; index < references.length; index++) {
       int reference = references[index];
       Input input = inputs.get(index);
-      digests[index] = graph.getInputFamily(reference).decodeDigest(input.getValue());
+      digests[index] =
+          graph.getInputFamily(reference).decodeDigest(input.getVersion(), input.getValue());
       computation.inputs.add(
           new Event.Input(
               reference < 0,

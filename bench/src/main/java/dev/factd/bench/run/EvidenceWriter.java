@@ -10,11 +10,13 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import dev.factd.client.PermanentException;
 import dev.factd.client.RetryableException;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,7 +76,27 @@ public final class EvidenceWriter implements AutoCloseable {
         .setSetFunctionVersion(
             FunctionVersion.newBuilder().setFunction(family.name()).setVersion(version));
     List<Integer> records = List.of(graph.getFunctionVersionId(family));
-    return sendWrite(request.build(), records, version, _ -> version, System.nanoTime());
+    return sendWrite(client, request.build(), records, version, _ -> version, System.nanoTime());
+  }
+
+  /**
+   * Sends one change, and records it as a write of {@code digest} to {@code evidence}. Blocks, and
+   * throws unless the change is applied within {@code timeout}.
+   */
+  public Measurements.Write applyChange(
+      Change change, int evidence, long digest, Duration timeout) {
+    WriteRequest request = WriteRequest.newBuilder().addChanges(change).build();
+    Measurements.Write write =
+        sendWrite(
+                client.withTimeout(timeout),
+                request,
+                List.of(evidence),
+                lastGeneration.incrementAndGet(),
+                _ -> digest,
+                System.nanoTime())
+            .join();
+    requireApplied(write);
+    return write;
   }
 
   /** Throws, with the cause of the last failure, unless the write was applied. */
@@ -115,10 +137,12 @@ public final class EvidenceWriter implements AutoCloseable {
                   .setKey(family.getKey(evidence))
                   .setValue(family.encodeValue(digests.applyAsLong(evidence))));
     }
-    return sendWrite(request.build(), records, generation, digests, scheduledNanos);
+    FactdClient sender = generation == LOAD_GENERATION ? loadClient : client;
+    return sendWrite(sender, request.build(), records, generation, digests, scheduledNanos);
   }
 
   private CompletableFuture<Measurements.Write> sendWrite(
+      FactdClient sender,
       WriteRequest request,
       List<Integer> records,
       long generation,
@@ -131,7 +155,7 @@ public final class EvidenceWriter implements AutoCloseable {
     // The history's sequence must be the order of the SDK calls.
     synchronized (this) {
       sequence = ++lastSequence;
-      call = (generation == LOAD_GENERATION ? loadClient : client).async().write(request);
+      call = sender.async().write(request);
     }
     return call.handle(
         (response, failure) -> {

@@ -51,7 +51,7 @@ final class FinalStateReader {
     List<Event> events = new ArrayList<>(ids.size());
     for (int index = 0; index < ids.size(); index++) {
       EvidenceRecord record = records.get(index);
-      long digest = record.getVersion() == 0 ? 0 : family.decodeDigest(record.getValue());
+      long digest = family.decodeDigest(record.getVersion(), record.getValue());
       events.add(new Event.FinalEvidence(ids.get(index), record.getVersion(), digest));
     }
     return events;

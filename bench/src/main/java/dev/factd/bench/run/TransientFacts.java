@@ -19,8 +19,8 @@ import java.util.concurrent.Executors;
 
 /**
  * Runs a create_and_delete event, with one virtual thread for each key. A transient fact reads the
- * fact that its parameters name, and returns the evidence record of its own key. Histories have no
- * deletes, so this class checks its answers itself, and an unexpected one fails the run.
+ * fact that its parameters name, and returns the evidence record of its own key. These keys are not
+ * in the graph, so this class checks its answers itself, and an unexpected one fails the run.
  */
 final class TransientFacts {
   private static final LookupOptions WAIT_FOR_VALUE = LookupOptions.waitFor(Duration.ofSeconds(10));

@@ -78,7 +78,7 @@ final class PinnedClient implements AutoCloseable {
             .thenAccept(
                 record -> {
                   long version = record.getVersion();
-                  long digest = version == 0 ? 0 : family.decodeDigest(record.getValue());
+                  long digest = family.decodeDigest(version, record.getValue());
                   history.append(
                       new Event.EvidenceRead(
                           evidence, nodeId, startNanos, System.nanoTime(), version, digest));

@@ -57,7 +57,7 @@ final class PinnedTraffic {
     PinnedTraffic traffic = new PinnedTraffic(run);
     try (FactdClient client = FactdClient.connect(Clients.createOptions(run.getEndpoints()))) {
       client.subscribe(SUBSCRIPTION, "");
-      try (NoticeConsumer consumer = client.consume(SUBSCRIPTION, traffic::rereadFact)) {
+      try (NoticeConsumer consumer = client.consume(SUBSCRIPTION, traffic::rereadFacts)) {
         traffic.runThreads(action);
         // Throws if the consumer has failed.
         consumer.getTermination().getNow(null);
@@ -77,6 +77,8 @@ final class PinnedTraffic {
       threads.add(run.startThread("verify-writes", _ -> sendWrites(client, random)));
     }
     threads.add(run.startThread("verify-reads", _ -> sendReads(seeds)));
+    ChangeTraffic changes = new ChangeTraffic(run, clients, () -> isStopped);
+    threads.add(run.startThread("verify-changes", _ -> changes.sendUntilStopped()));
     action.runAction(run);
     isStopped = true;
     for (Future<?> thread : threads) {
@@ -114,12 +116,16 @@ final class PinnedTraffic {
     }
   }
 
-  /** Re-reads the newest commit of a batch, which is the one that a replica most likely lacks. */
-  private void rereadFact(NoticeBatch batch) {
-    if (batch.getNoticesCount() == 0) {
-      return;
+  /** Re-reads each deleted fact, and the newest commit, which a replica most likely lacks. */
+  private void rereadFacts(NoticeBatch batch) {
+    for (int index = 0; index < batch.getNoticesCount(); index++) {
+      if (batch.getNotices(index).getIsDeleted() || index == batch.getNoticesCount() - 1) {
+        rereadFact(batch.getNotices(index));
+      }
     }
-    Notice notice = batch.getNoticesList().getLast();
+  }
+
+  private void rereadFact(Notice notice) {
     int fact = graph.parseId(notice.getKey());
     run.getHistory()
         .append(
@@ -129,7 +135,7 @@ final class PinnedTraffic {
                 System.nanoTime(),
                 notice.getVersion(),
                 notice.getRevision(),
-                notice.getIsUnchanged()));
+                Clients.getNoticeKind(notice)));
     clients.forEach(client -> client.startLookup(fact));
   }
 

@@ -20,6 +20,19 @@ final class VerifyWorkload {
   /** cost/i reads price/i. */
   static final String COST = "cost";
 
+  /** Only {@link ChangeTraffic} writes these records. */
+  static final String DISCOUNT = "discount";
+
+  private static final String OFFER = "offer";
+  private static final String BASKET = "basket";
+  private static final String CATALOG = "catalog";
+
+  /** The facts that {@link ChangeTraffic} changes. Each reads the previous one at its own index. */
+  static final List<String> CHANGED_FAMILIES = List.of(OFFER, BASKET, CATALOG);
+
+  /** The size of {@link #DISCOUNT} and of each of {@link #CHANGED_FAMILIES}. */
+  static final int CHAIN_COUNT = 48;
+
   static final int PRICE_COUNT = 400;
 
   /** The workload's events stop the other subscriber. */
@@ -44,14 +57,16 @@ final class VerifyWorkload {
         List.of(
             new EvidenceFamily(RATE, RATE_COUNT, 16),
             new EvidenceFamily(PRICE, PRICE_COUNT, 200),
-            new EvidenceFamily(ROUTE, 40, 16)),
+            new EvidenceFamily(ROUTE, 40, 16),
+            new EvidenceFamily(DISCOUNT, CHAIN_COUNT, 16)),
         listFacts(),
         new Workload.Workers(WORKER_PROCESS_COUNT, 2, 16, LEASE_MILLIS),
         List.of(
             new Lookups(QUOTE, 800, ZIPF, 0, 1, null), new Lookups(QUOTE, 100, ZIPF, 500, 1, null)),
         List.of(new Workload.Writes(PRICE, 10, ZIPF), new Workload.Writes(ROUTE, 2, UNIFORM)),
         2,
-        drawEvents(new SplittableRandom(seed), durationSeconds));
+        drawEvents(new SplittableRandom(seed), durationSeconds),
+        /* hasDefinitionChanges= */ true);
   }
 
   private static List<FactFamily> listFacts() {
@@ -67,13 +82,21 @@ final class VerifyWorkload {
     List<Input> totalInputs = List.of(createInput(COST, 48, UNIFORM));
     List<Input> reportInputs =
         List.of(createInput("total", 1, MODULO), createInput(QUOTE, 1, ZIPF));
+    List<Input> offerInputs = List.of(createInput(DISCOUNT, 1, MODULO));
+    List<Input> basketInputs =
+        List.of(createInput(OFFER, 1, MODULO), new Input(COST, 1, MODULO, DISCOUNT));
+    List<Input> catalogInputs =
+        List.of(createInput(BASKET, 1, MODULO), createInput(DISCOUNT, 40, MODULO));
     return List.of(
         new FactFamily(COST, PRICE_COUNT, 24, 2, 10, costInputs, 0.2, 0),
         new FactFamily("tax", 400, 24, 3, 20, taxInputs, 0.3, 0.01),
         new FactFamily("margin", 200, 16, 20, 200, marginInputs, 0, 0),
         new FactFamily(QUOTE, 2_000, 48, 2, 15, quoteInputs, 0, 0),
         new FactFamily("total", 4, 2_000, 2, 10, totalInputs, 0, 0),
-        new FactFamily("report", 20, 48, 2, 10, reportInputs, 0, 0));
+        new FactFamily("report", 20, 48, 2, 10, reportInputs, 0, 0),
+        new FactFamily(OFFER, CHAIN_COUNT, 24, 10, 200, offerInputs, 0.2, 0.01),
+        new FactFamily(BASKET, CHAIN_COUNT, 24, 3, 50, basketInputs, 0, 0),
+        new FactFamily(CATALOG, CHAIN_COUNT, 24, 2, 10, catalogInputs, 0, 0));
   }
 
   private static Input createInput(String from, int count, Selector selector) {

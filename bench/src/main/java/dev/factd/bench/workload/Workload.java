@@ -3,7 +3,12 @@ package dev.factd.bench.workload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A dependency graph with its traffic and events, as described in workloads/README.md. */
+/**
+ * A dependency graph with its traffic and events, as described in workloads/README.md.
+ *
+ * @param hasDefinitionChanges whether facts are redefined, invalidated and deleted, which only
+ *     {@code factd verify} does
+ */
 public record Workload(
     String name,
     long seed,
@@ -15,7 +20,8 @@ public record Workload(
     List<Lookups> lookups,
     List<Writes> writes,
     int subscriberCount,
-    List<Event> events) {
+    List<Event> events,
+    boolean hasDefinitionChanges) {
 
   /** The function of the facts of {@link Event.CreateAndDelete}, which are in no family. */
   public static final String TRANSIENT_FUNCTION = "bench.transient";
@@ -102,6 +108,7 @@ public record Workload(
         lookups,
         writes,
         subscriberCount,
-        newEvents);
+        newEvents,
+        hasDefinitionChanges);
   }
 }

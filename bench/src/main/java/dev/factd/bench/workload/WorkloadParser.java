@@ -101,7 +101,8 @@ public final class WorkloadParser {
             .readList(field -> parseOccurrences(field, durationSeconds, subscriberCount))
             .stream()
             .flatMap(List::stream)
-            .toList());
+            .toList(),
+        /* hasDefinitionChanges= */ false);
   }
 
   private static Workload.Cluster parseCluster(JsonField field) {

@@ -13,6 +13,9 @@ public sealed interface Event {
   /** An input version that the worker does not know. */
   long UNKNOWN_VERSION = -1;
 
+  /** The digest of a {@link Write} that deletes an existing record. Its outcome must be known. */
+  long DELETED_DIGEST = Long.MIN_VALUE;
+
   /** An event that concerns one fact. */
   sealed interface FactEvent extends Event {
     int fact();
@@ -35,6 +38,12 @@ public sealed interface Event {
     NOT_FOUND,
     /** Refused, timed out or disconnected. */
     REFUSED
+  }
+
+  enum NoticeKind {
+    CHANGED,
+    UNCHANGED,
+    DELETED
   }
 
   enum AttemptOutcome {
@@ -104,7 +113,7 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A lookup of a fact that was defined before the lookup began.
+   * A lookup of a fact that was first defined before the lookup began.
    *
    * @param digest 0 unless the status is VALID
    * @param knownRevision the newest acknowledged revision that the process knew of at the start, or
@@ -162,8 +171,29 @@ public sealed interface Event {
 
   /** A delivered notice. The subscriber must flush its history before it acknowledges. */
   record Notice(
-      int fact, int subscriber, long receiveNanos, long version, long revision, boolean isUnchanged)
+      int fact, int subscriber, long receiveNanos, long version, long revision, NoticeKind kind)
       implements FactEvent {}
+
+  /**
+   * An acknowledged delete of a fact, and the call that then created it again. The delete must also
+   * be recorded as a {@link Write} to the fact's definition. Deletions of a fact must not overlap.
+   *
+   * @param isRedefined whether that call was a redefinition, and not a define
+   */
+  record Deletion(
+      int fact,
+      long revision,
+      long sendNanos,
+      long endNanos,
+      long createSendNanos,
+      long createEndNanos,
+      boolean isRedefined)
+      implements FactEvent {
+    @Override
+    public long version() {
+      return 0;
+    }
+  }
 
   /**
    * A fault on the node or worker process {@code target}, or on all nodes for {@link #ANY_NODE}. A

@@ -13,6 +13,7 @@ final class EventDecoder {
   private static final Event.WriteOutcome[] WRITE_OUTCOMES = Event.WriteOutcome.values();
   private static final Event.Status[] STATUSES = Event.Status.values();
   private static final Event.AttemptOutcome[] ATTEMPT_OUTCOMES = Event.AttemptOutcome.values();
+  private static final Event.NoticeKind[] NOTICE_KINDS = Event.NoticeKind.values();
   private static final Event.FaultKind[] FAULT_KINDS = Event.FaultKind.values();
 
   private final MemorySegment file;
@@ -38,7 +39,11 @@ final class EventDecoder {
       case Format.LOOKUP -> readLookup(id);
       case Format.ATTEMPT -> readAttempt(id);
       case Format.NOTICE ->
-          new Event.Notice(id, readInt(), readTime(), readLong(), readLong(), readInt() != 0);
+          new Event.Notice(
+              id, readInt(), readTime(), readLong(), readLong(), NOTICE_KINDS[readInt()]);
+      case Format.DELETION ->
+          new Event.Deletion(
+              id, readLong(), readTime(), readEnd(), readTime(), readEnd(), readInt() != 0);
       case Format.WRITE -> readWrite(id);
       case Format.LOAD ->
           new Event.Load(id, readInt(), readInt(), readLong(), readTime(), readEnd(), readLong());

@@ -62,6 +62,7 @@ public final class HistoryWriter implements AutoCloseable {
       case Event.Lookup lookup -> putLookup(lookup);
       case Event.Notice notice -> putNotice(notice);
       case Event.Attempt attempt -> putAttempt(attempt);
+      case Event.Deletion deletion -> putDeletion(deletion);
       case Event.Write write -> putWrite(write);
       case Event.Load load -> {
         putTag(Format.LOAD, load.firstEvidence());
@@ -158,7 +159,15 @@ public final class HistoryWriter implements AutoCloseable {
     putTime(notice.receiveNanos());
     putNumber(notice.version());
     putNumber(notice.revision());
-    putNumber(notice.isUnchanged() ? 1 : 0);
+    putEnum(notice.kind());
+  }
+
+  private void putDeletion(Event.Deletion deletion) {
+    putTag(Format.DELETION, deletion.fact());
+    putNumber(deletion.revision());
+    putInterval(deletion.sendNanos(), deletion.endNanos());
+    putInterval(deletion.createSendNanos(), deletion.createEndNanos());
+    putNumber(deletion.isRedefined() ? 1 : 0);
   }
 
   private void putAttempt(Event.Attempt attempt) {

@@ -37,7 +37,11 @@ final class Repair {
   void computeValue(StaticGraph graph) {
     value =
         graph.encodeValue(
-            ~fact, graph.model.getFunction(fact).computeDigest(fact, _ -> inputDigests));
+            ~fact,
+            graph
+                .model
+                .getFunction(fact)
+                .computeDigest(fact, /* parameter= */ 0, _ -> inputDigests));
   }
 
   byte[] getValue() {

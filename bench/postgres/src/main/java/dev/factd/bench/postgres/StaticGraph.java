@@ -32,7 +32,9 @@ final class StaticGraph {
     return model
         .getFunction(fact)
         .computeDigest(
-            fact, references -> Arrays.stream(references).mapToLong(digestByReference).toArray());
+            fact,
+            /* parameter= */ 0,
+            references -> Arrays.stream(references).mapToLong(digestByReference).toArray());
   }
 
   /** Returns the correct digest of every fact. */
