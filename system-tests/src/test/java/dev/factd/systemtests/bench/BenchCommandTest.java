@@ -7,9 +7,15 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Resources;
+import dev.factd.bench.report.Report;
+import dev.factd.bench.run.BenchOptions;
+import dev.factd.bench.run.BenchRunner;
+import dev.factd.bench.run.RunAction;
+import dev.factd.bench.workload.WorkloadParser;
 import dev.factd.cli.Main;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
 import dev.factd.launcher.PortReservation;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -80,6 +86,34 @@ class BenchCommandTest {
 
     assertThat(report.get("storms")).hasSize(3);
     assertThat(report.get("transient_fact_count").asInt()).isEqualTo(40);
+  }
+
+  @Test
+  void finalStateIsReadAfterEveryFounderIsRemoved() throws Exception {
+    ObjectNode workload = (ObjectNode) new JsonMapper().readTree(findAllEventsWorkload().toFile());
+    workload.putObject("cluster").put("nodes", 1).put("replicas", 1);
+    workload.put("duration_s", 1).putArray("events");
+    BenchOptions options = new BenchOptions();
+    options.workDirectory = directory;
+    options.warmupSeconds = 0;
+    RunAction replaceFounder =
+        run -> {
+          run.getFaults().getMembership().addNode(run.getCluster().startNewNode());
+          LocalNode founder = run.getCluster().getNode(0);
+          run.getFaults().getMembership().removeNode(founder);
+          assertThat(founder.getProcess().waitForExit(Duration.ofMinutes(3))).isTrue();
+        };
+
+    Report report =
+        BenchRunner.runWorkload(
+            WorkloadParser.parseJson(new JsonMapper().writeValueAsBytes(workload)),
+            options,
+            List.of(replaceFounder),
+            new PrintWriter(output));
+
+    assertThat(report.isSuccessful()).as("success; output:%n%s", output).isTrue();
+    assertThat(report.json().get("faults").findValuesAsText("type"))
+        .containsExactly("add_node", "remove_node");
   }
 
   @Test
