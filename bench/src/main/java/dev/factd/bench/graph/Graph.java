@@ -26,7 +26,7 @@ public final class Graph implements Oracle {
 
   public Graph(Workload workload) {
     seed = workload.seed();
-    hasDefinitionChanges = workload.hasDefinitionChanges();
+    hasDefinitionChanges = workload.isVerification();
     List<Family> evidence = new ArrayList<>();
     workload
         .evidence()

@@ -13,6 +13,7 @@ import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -23,9 +24,14 @@ final class SubscriberHandler implements RoleHandler {
   /** How long the kill of stop_subscriber waits for a batch to leave unacknowledged. */
   private static final long WITHHOLD_TIMEOUT_MILLIS = 500;
 
+  // A slow subscriber blocks for the first part of each period, so that its SDK has a backlog.
+  private static final long STALL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   private final RoleContext context;
   private final HistoryWriter history;
   private final SampleWriter<NoticeSample> samples;
+  private final boolean isSlow;
   private final FactdClient client;
   private final NoticeConsumer consumer;
   private final CountDownLatch batchWithheld = new CountDownLatch(1);
@@ -37,6 +43,8 @@ final class SubscriberHandler implements RoleHandler {
     settings = context.configuration().settings();
     history = context.createHistoryWriter("subscriber");
     samples = new SampleWriter<>(context.directory(), NoticeSample.FORMAT);
+    Workload workload = context.configuration().workload();
+    isSlow = workload.isVerification() && context.getIndex() == workload.subscriberCount() - 1;
     client = FactdClient.connect(context.clientOptions());
     consumer = client.consume(Clients.getSubscriptionName(context.getIndex()), this::recordBatch);
     RoleContext.exitOnFailure(consumer.getTermination());
@@ -106,6 +114,10 @@ final class SubscriberHandler implements RoleHandler {
       batchWithheld.countDown();
       // Blocks until the coordinator kills this process.
       Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
+    }
+    if (isSlow && isMeasuring) {
+      long remainingNanos = STALL_NANOS - Math.floorMod(receiveNanos, STALL_PERIOD_NANOS);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(remainingNanos));
     }
   }
 }

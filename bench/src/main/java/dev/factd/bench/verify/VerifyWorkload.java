@@ -66,7 +66,7 @@ final class VerifyWorkload {
         List.of(new Workload.Writes(PRICE, 10, ZIPF), new Workload.Writes(ROUTE, 2, UNIFORM)),
         2,
         drawEvents(new SplittableRandom(seed), durationSeconds),
-        /* hasDefinitionChanges= */ true);
+        /* isVerification= */ true);
   }
 
   private static List<FactFamily> listFacts() {

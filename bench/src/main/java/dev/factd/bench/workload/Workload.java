@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dependency graph with its traffic and events, as described in workloads/README.md.
  *
- * @param hasDefinitionChanges whether facts are redefined, invalidated and deleted, which only
- *     {@code factd verify} does
+ * @param isVerification whether this is the workload of {@code factd verify}, in which facts are
+ *     redefined, invalidated and deleted, and the last subscriber is slow
  */
 public record Workload(
     String name,
@@ -21,7 +21,7 @@ public record Workload(
     List<Writes> writes,
     int subscriberCount,
     List<Event> events,
-    boolean hasDefinitionChanges) {
+    boolean isVerification) {
 
   /** The function of the facts of {@link Event.CreateAndDelete}, which are in no family. */
   public static final String TRANSIENT_FUNCTION = "bench.transient";
@@ -109,6 +109,6 @@ public record Workload(
         writes,
         subscriberCount,
         newEvents,
-        hasDefinitionChanges);
+        isVerification);
   }
 }

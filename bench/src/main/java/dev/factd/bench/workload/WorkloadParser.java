@@ -102,7 +102,7 @@ public final class WorkloadParser {
             .stream()
             .flatMap(List::stream)
             .toList(),
-        /* hasDefinitionChanges= */ false);
+        /* isVerification= */ false);
   }
 
   private static Workload.Cluster parseCluster(JsonField field) {
