@@ -166,7 +166,8 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     backgroundThreads.shutdown();
   }
 
-  private void dispatchMessage(int senderId, byte[] payload) {
+  /** Handles a message of the Raft channel. */
+  void dispatchMessage(int senderId, byte[] payload) {
     try {
       Frame frame = Frame.decode(payload);
       RaftGroup group = groups.get(frame.groupId());

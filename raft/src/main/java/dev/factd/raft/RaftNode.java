@@ -1,5 +1,8 @@
 package dev.factd.raft;
 
+import static dev.factd.raft.PrivateMembers.findField;
+import static dev.factd.raft.PrivateMembers.invokeMethod;
+
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.ReadOnlyService;
 import com.alipay.sofa.jraft.ReplicatorGroup;
@@ -13,6 +16,10 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -22,18 +29,13 @@ import com.google.protobuf.Message;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.raft.rpc.Peers;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.lang3.reflect.MethodUtils;
+import org.jspecify.annotations.Nullable;
 
-/**
- * SOFAJRaft's node with the operations that its public API lacks. This is the only class that uses
- * its private members, which are those of version 1.4.1; journal/consensus-library.md gives the
- * reasons. Thread-safe.
- */
+/** SOFAJRaft's node with the operations that its public API lacks, and corrections. Thread-safe. */
 final class RaftNode extends NodeImpl {
   private static final VarHandle TERM = findField(NodeImpl.class, "currTerm");
   private static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf");
@@ -81,7 +83,7 @@ final class RaftNode extends NodeImpl {
           readTerm(),
           getNodeState().compareTo(State.STATE_CANDIDATE) <= 0,
           new LogPosition(lastEntry.getTerm(), lastEntry.getIndex()),
-          Peers.toMembership((ConfigurationEntry) CONFIGURATION.get(this)));
+          Peers.toMembership(readConfiguration()));
     } finally {
       readLock.unlock();
     }
@@ -94,10 +96,14 @@ final class RaftNode extends NodeImpl {
   void appendAll(long term, List<byte[]> payloads) {
     writeLock.lock();
     try {
-      if (getNodeState() != State.STATE_LEADER || readTerm() != term) {
+      ConfigurationEntry configuration = readConfiguration();
+      // A leader that has appended its own removal steps down once that commits. No rejoin survey
+      // asks it, so it could commit a further entry with an acknowledgement that a voter forgot.
+      if (getNodeState() != State.STATE_LEADER
+          || readTerm() != term
+          || !configuration.contains(getServerId())) {
         return;
       }
-      ConfigurationEntry configuration = (ConfigurationEntry) CONFIGURATION.get(this);
       List<LogEntry> entries = new ArrayList<>(payloads.size());
       for (byte[] payload : payloads) {
         if (!readBallotBox()
@@ -166,7 +172,7 @@ final class RaftNode extends NodeImpl {
         return 0;
       }
       long index = getCommitIndex();
-      for (ThreadId replicator : ((ReplicatorGroup) REPLICATORS.get(this)).listReplicators()) {
+      for (ThreadId replicator : listReplicators()) {
         // The next index is 0 until the member has answered.
         index = Math.clamp(Replicator.getNextIndex(replicator) - 1, 0, index);
       }
@@ -174,6 +180,11 @@ final class RaftNode extends NodeImpl {
     } finally {
       readLock.unlock();
     }
+  }
+
+  /** Returns the replicator of each other member, or none unless this node leads. */
+  List<ThreadId> listReplicators() {
+    return ((ReplicatorGroup) REPLICATORS.get(this)).listReplicators();
   }
 
   long getCommitIndex() {
@@ -185,7 +196,8 @@ final class RaftNode extends NodeImpl {
     writeLock.lock();
     try {
       if (term > readTerm()) {
-        invokePrivate("increaseTermTo", term, new Status(RaftError.EHIGHERTERMRESPONSE, "rejoin"));
+        invokeMethod(
+            this, "increaseTermTo", term, new Status(RaftError.EHIGHERTERMRESPONSE, "rejoin"));
       }
     } finally {
       writeLock.unlock();
@@ -195,7 +207,7 @@ final class RaftNode extends NodeImpl {
   /** Ends {@code term} and asks for votes at once: its followers would refuse a pre-vote. */
   void campaignAfterTerm(long term) {
     adoptTerm(term + 1);
-    invokePrivate("tryElectSelf");
+    invokeMethod(this, "tryElectSelf");
   }
 
   /** Makes a follower treat its leader as failed, so that it grants pre-votes. */
@@ -205,13 +217,46 @@ final class RaftNode extends NodeImpl {
     }
   }
 
+  @Override
+  public @Nullable Message handleAppendEntriesRequest(
+      AppendEntriesRequest request, RpcRequestClosure done) {
+    return super.handleAppendEntriesRequest(
+        AppendRequests.skipAppliedEntries(
+            request, getFsmCaller().getLastAppliedIndex(), getLogManager()::getTerm),
+        done);
+  }
+
+  /**
+   * SOFAJRaft would download a snapshot that is older than the applied state and refuse to load it,
+   * and the leader would offer it again.
+   */
+  @Override
+  public @Nullable Message handleInstallSnapshot(
+      InstallSnapshotRequest request, RpcRequestClosure done) {
+    long index = request.getMeta().getLastIncludedIndex();
+    if (request.getTerm() == readState().term()
+        && index <= getFsmCaller().getLastAppliedIndex()
+        && getLogManager().getTerm(index) == request.getMeta().getLastIncludedTerm()) {
+      return InstallSnapshotResponse.newBuilder()
+          .setTerm(request.getTerm())
+          .setSuccess(true)
+          .build();
+    }
+    return super.handleInstallSnapshot(request, done);
+  }
+
+  @Override
+  public Message handleRequestVoteRequest(RequestVoteRequest request) {
+    return super.handleRequestVoteRequest(ignoreEntriesAfterRemoval(request));
+  }
+
   /**
    * SOFAJRaft refuses every candidate outside this node's configuration. One with a newer log may
    * have joined in an entry that this node lacks, and may be the only voter that can be elected.
    */
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    Message response = super.handlePreVoteRequest(request);
+    Message response = super.handlePreVoteRequest(ignoreEntriesAfterRemoval(request));
     if (!(response instanceof RequestVoteResponse vote) || vote.getGranted()) {
       return response;
     }
@@ -231,12 +276,60 @@ final class RaftNode extends NodeImpl {
   /** Makes a follower that is a voter ask for pre-votes. */
   void startPreVote() {
     expireLeader();
-    invokePrivate("handleElectionTimeout");
+    invokeMethod(this, "handleElectionTimeout");
   }
 
   /** Makes a candidate give up its election and ask for pre-votes again. */
   void restartElection() {
-    invokePrivate("handleVoteTimeout");
+    invokeMethod(this, "handleVoteTimeout");
+  }
+
+  /**
+   * A voter whose log holds its own removal does not campaign, but a candidate that is still in the
+   * joint configuration needs its vote. So a log that reaches the joint entry counts as equal to
+   * this node's. That entry is committed, and any later commit has a majority of the new voters,
+   * which the candidate needs too.
+   */
+  private RequestVoteRequest ignoreEntriesAfterRemoval(RequestVoteRequest request) {
+    LogId jointEntry = findLastEntryAsVoter();
+    LogId candidateEntry = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    LogId lastEntry = getLogManager().getLastLogId(false);
+    return jointEntry == null
+            || candidateEntry.compareTo(jointEntry) < 0
+            || candidateEntry.compareTo(lastEntry) >= 0
+        ? request
+        : request.toBuilder()
+            .setLastLogIndex(lastEntry.getIndex())
+            .setLastLogTerm(lastEntry.getTerm())
+            .build();
+  }
+
+  /** Returns null if this node is a voter, or has applied its removal, or never was one. */
+  private @Nullable LogId findLastEntryAsVoter() {
+    readLock.lock();
+    try {
+      ConfigurationEntry configuration = readConfiguration();
+      if (configuration.contains(getServerId())) {
+        return null;
+      }
+      while (!configuration.contains(getServerId())) {
+        long previousIndex = configuration.getId().getIndex() - 1;
+        if (previousIndex < getFsmCaller().getLastAppliedIndex()) {
+          return null;
+        }
+        configuration = getLogManager().getConfiguration(previousIndex);
+      }
+      return configuration.getId();
+    } catch (IllegalArgumentException _) {
+      // A snapshot has replaced the log meanwhile.
+      return null;
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  private ConfigurationEntry readConfiguration() {
+    return (ConfigurationEntry) CONFIGURATION.get(this);
   }
 
   private long readTerm() {
@@ -245,23 +338,6 @@ final class RaftNode extends NodeImpl {
 
   private BallotBox readBallotBox() {
     return (BallotBox) BALLOT_BOX.get(this);
-  }
-
-  private void invokePrivate(String methodName, Object... arguments) {
-    try {
-      MethodUtils.invokeMethod(this, true, methodName, arguments);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("NodeImpl." + methodName + " failed", e);
-    }
-  }
-
-  private static VarHandle findField(Class<?> owner, String name) {
-    try {
-      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
-          .unreflectVarHandle(owner.getDeclaredField(name));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(owner.getName() + " has no field " + name, e);
-    }
   }
 
   /** Counts the leader's own copy of entries once it is on disk. */

@@ -79,14 +79,27 @@ final class Replica {
     RaftSettings settings = context.settings();
     return !settings.isDiskTrusted()
         && settings.survivors().isEmpty()
-        && definition.knownMembers().members().voters().stream()
-            .anyMatch(id -> id != context.nodeId());
+        && hasOtherVoter(context, definition);
+  }
+
+  private static boolean hasOtherVoter(NodeContext context, GroupDefinition definition) {
+    return definition.knownMembers().members().voters().stream()
+        .anyMatch(id -> id != context.nodeId());
   }
 
   /** Loads the snapshot and starts to rejoin. */
   void start() throws IOException, InterruptedException {
     if (storage.snapshots().getCurrent() == null) {
       delivery.reportMembers(definition.knownMembers());
+    }
+    if (hasOtherVoter(context, definition)) {
+      // An old or partly copied log may end where this node was the only voter. SOFAJRaft would
+      // then
+      // elect it without a request that the RPC client could drop.
+      storage
+          .terms()
+          .restrictVotes(
+              candidate -> rejoin.mayCampaign() || !candidate.equals(node.getServerId()));
     }
     if (!node.init(createOptions())) {
       throw new IOException("group " + definition.groupId() + " failed to start; see the log");
@@ -173,6 +186,7 @@ final class Replica {
 
   private void handleTick() {
     channel.expireCalls();
+    ReplicatorMonitor.resumeStalledReplicators(node);
     requests.onTick();
     rejoin.onTick();
     elections.onTick();

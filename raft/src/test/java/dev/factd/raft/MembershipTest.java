@@ -1,15 +1,24 @@
 package dev.factd.raft;
 
+import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.factd.consensus.Members;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   @TempDir Path directory;
@@ -101,6 +110,120 @@ class MembershipTest {
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
       assertThat(cluster.getState(1).reportedMembers).last().isEqualTo(target);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outgoingVoterElectsVoterThatLacksItsRemoval(boolean shouldRestart) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      FrameHolder frames = holdRemovalOfLeader(cluster);
+      await().until(() -> cluster.findLeader().isEmpty());
+
+      // Node 1 needs the vote of node 0, whose log is longer and no longer lists it as a voter.
+      if (shouldRestart) {
+        cluster.crashNodes(0, 1);
+        cluster.startVoters();
+      }
+      frames.dropFrames();
+
+      cluster.changeMembers(new Members(List.of(1), List.of()));
+      cluster.crashNodes(0);
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void leaderAppendsNothingAfterItsOwnRemoval() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      FrameHolder frames = holdRemovalOfLeader(cluster);
+
+      cluster.appendValue(0, cluster.getLeaderTerm(0), "late");
+      await().until(() -> !cluster.getState(0).isLeader);
+      frames.releaseFrames();
+
+      cluster.commitMarker("end");
+      assertThat(cluster.committedValues).doesNotContain("late");
+    }
+  }
+
+  /** Leaves node 0 as the leader, with the only copy of the configuration without it. */
+  private static FrameHolder holdRemovalOfLeader(TestCluster cluster) throws IOException {
+    FrameHolder frames = new FrameHolder();
+    cluster.frameInterceptor = frames;
+    cluster.startVoters();
+    cluster.commitValues(10, 100);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence();
+    // Node 1 starts to remove node 0 and loses its leadership. Node 0 continues the change.
+    frames.holdFrames(
+        frame ->
+            switch (frame.getMessage()) {
+              case AppendEntriesResponse _ -> frame.senderId() == 0;
+              case RequestVoteRequest _ -> frame.senderId() == 1;
+              case AppendEntriesRequest _ ->
+                  hasSingleVoterEntry(frame)
+                      || frames.isHolding(MembershipTest::hasSingleVoterEntry);
+              default -> false;
+            });
+    cluster.getNode(1).group().changeMembers(new Members(List.of(1), List.of()));
+    await()
+        .until(
+            () ->
+                frames.isHolding(MembershipTest::hasSingleVoterEntry)
+                    && cluster.getState(0).isLeader);
+    return frames;
+  }
+
+  private static boolean hasSingleVoterEntry(ReceivedFrame frame) {
+    return hasEntry(frame, entry -> entry.getPeersCount() == 1 && entry.getOldPeersCount() == 0);
+  }
+
+  private static boolean hasEntry(ReceivedFrame frame, Predicate<EntryMeta> condition) {
+    return frame.getMessage() instanceof AppendEntriesRequest request
+        && request.getEntriesList().stream().anyMatch(condition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerSingleVoterDoesNotElectItselfWhileItCopiesTheLog(boolean shouldRestart)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FrameHolder frames = new FrameHolder();
+      cluster.frameInterceptor = frames;
+      Members foundingMembers = cluster.knownMembers;
+      cluster.startNodes(0, 1);
+      // The value fills a request, so the entries that add node 1 are in the next one.
+      cluster.commitValues(1, 2 << 20);
+      cluster.knownMembers = new Members(List.of(1), List.of());
+      cluster.changeMembers(cluster.knownMembers);
+      cluster.knownPosition = cluster.getState(1).lastMembers.position();
+      cluster.getNode(0).group().destroy();
+      cluster.openGroup(0, cluster.getNode(0).node());
+      cluster.commitValues(10, 100);
+
+      Predicate<ReceivedFrame> hasJointEntry =
+          frame -> hasEntry(frame, entry -> entry.getOldPeersCount() > 0);
+      frames.holdFrames(hasJointEntry);
+      await()
+          .until(
+              () -> {
+                cluster.getNode(1).group().changeMembers(foundingMembers);
+                return cluster.getState(0).getValues().size() == 1;
+              });
+      cluster.crashNodes(1);
+      frames.dropFrames();
+      if (shouldRestart) {
+        cluster.crashNodes(0);
+        cluster.startNodes(0);
+      }
+
+      assertRemainsTrue(() -> cluster.getState(0).leaderTerms.isEmpty());
+      cluster.startNodes(1);
+      cluster.changeMembers(foundingMembers);
+      cluster.crashNodes(1);
+      cluster.waitForConvergence();
     }
   }
 

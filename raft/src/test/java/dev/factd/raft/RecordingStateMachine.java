@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class RecordingStateMachine implements StateMachine {
   final List<Members> reportedMembers = new CopyOnWriteArrayList<>();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  volatile CommittedMembers lastMembers;
   volatile boolean isLeader;
   volatile boolean isCaughtUp;
   volatile int valueCountAtCatchUp;
@@ -25,9 +26,15 @@ final class RecordingStateMachine implements StateMachine {
 
   volatile Runnable applyListener = () -> {};
 
+  private final int maxValueBytes;
   private List<String> values = new ArrayList<>();
   private long lastIndex;
   private volatile boolean isCaptureOpen;
+
+  /** Keeps the first {@code maxValueBytes} of each payload. */
+  RecordingStateMachine(int maxValueBytes) {
+    this.maxValueBytes = maxValueBytes;
+  }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -38,7 +45,7 @@ final class RecordingStateMachine implements StateMachine {
     checkContract(logIndex > lastIndex, "indexes increase");
     lastIndex = logIndex;
     applyListener.run();
-    values.add(new String(payload, ISO_8859_1));
+    values.add(new String(payload, 0, Math.min(payload.length, maxValueBytes), ISO_8859_1));
   }
 
   @Override
@@ -58,8 +65,8 @@ final class RecordingStateMachine implements StateMachine {
 
   @Override
   public void onMembersChange(CommittedMembers committed) {
-    Members members = committed.members();
-    reportedMembers.add(members);
+    lastMembers = committed;
+    reportedMembers.add(committed.members());
   }
 
   @Override

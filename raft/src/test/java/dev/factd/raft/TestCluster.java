@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.raft.rpc.GroupChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -57,7 +60,14 @@ final class TestCluster implements AutoCloseable {
   /** No timer starts a snapshot or deletes the log, unless a test shortens the interval. */
   RaftSettings settings = RaftSettings.createDefault().withCompactionIntervalMillis(3_600_000);
 
+  /** With a low limit the state stays small, so that snapshots stay frequent. */
+  int maxValueBytes = Integer.MAX_VALUE;
+
+  /** Gets every frame that a node receives, on an I/O thread, and decides when to deliver it. */
+  volatile Consumer<ReceivedFrame> frameInterceptor = ReceivedFrame::deliver;
+
   Members knownMembers;
+  LogPosition knownPosition = LogPosition.EMPTY;
   int preferredLeader;
 
   private final Path directory;
@@ -107,18 +117,22 @@ final class TestCluster implements AutoCloseable {
 
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
-      openGroup(
-          nodeId,
-          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add));
+      TestNode node =
+          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
+      node.transport.setHandler(
+          GroupChannel.TRANSPORT_CHANNEL,
+          (senderId, payload) ->
+              frameInterceptor.accept(ReceivedFrame.decode(senderId, node, payload)));
+      openGroup(nodeId, node);
     }
   }
 
   void openGroup(int nodeId, TestNode node) {
-    RecordingStateMachine state = new RecordingStateMachine();
+    RecordingStateMachine state = new RecordingStateMachine(maxValueBytes);
     ConsensusGroup group =
         node.consensus.openGroup(
             groupId,
-            CommittedMembers.createFounding(knownMembers),
+            new CommittedMembers(knownMembers, knownPosition),
             preferredLeader,
             state,
             node.executor);
@@ -143,6 +157,10 @@ final class TestCluster implements AutoCloseable {
     return directory.resolve("node-" + nodeId);
   }
 
+  Path getSavedDirectory(int nodeId) {
+    return directory.resolve("saved-" + nodeId);
+  }
+
   Path getGroupDirectory(int nodeId) {
     return getDataDirectory(nodeId).resolve("groups/" + groupId);
   }
@@ -161,12 +179,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   void saveDisk(int nodeId) throws IOException {
-    FileUtils.copyDirectory(getDataDirectory(nodeId).toFile(), directory.resolve("saved").toFile());
+    FileUtils.deleteDirectory(getSavedDirectory(nodeId).toFile());
+    FileUtils.copyDirectory(getDataDirectory(nodeId).toFile(), getSavedDirectory(nodeId).toFile());
   }
 
   void restoreDisk(int nodeId) throws IOException {
     wipeDisk(nodeId);
-    FileUtils.copyDirectory(directory.resolve("saved").toFile(), getDataDirectory(nodeId).toFile());
+    FileUtils.copyDirectory(getSavedDirectory(nodeId).toFile(), getDataDirectory(nodeId).toFile());
   }
 
   /** Drops all messages to and from {@code isolatedId}. Connections stay open. */

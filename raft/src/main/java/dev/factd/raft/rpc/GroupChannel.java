@@ -173,7 +173,7 @@ public final class GroupChannel {
     }
   }
 
-  static boolean isBulk(Message message) {
+  public static boolean isBulk(Message message) {
     // A probe has empty data and must stay in order with the entries. A heartbeat has none.
     return message instanceof ChunkResponse
         || (message instanceof AppendEntriesRequest request

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 
 /** The term and the vote, in one checksummed file. SOFAJRaft writes under its node's lock. */
 public final class TermStorage implements RaftMetaStorage {
@@ -17,6 +18,7 @@ public final class TermStorage implements RaftMetaStorage {
   private final Path file;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
+  private Predicate<PeerId> mayVoteFor = _ -> true;
 
   TermStorage(Disk disk, Path file) throws IOException {
     this.disk = disk;
@@ -27,6 +29,14 @@ public final class TermStorage implements RaftMetaStorage {
       int nodeId = body.getInt();
       votedFor = nodeId == NO_VOTE ? PeerId.emptyPeer() : Peers.toPeerId(nodeId);
     }
+  }
+
+  /**
+   * Makes a vote that {@code condition} rejects count as not stored, so that a candidate steps
+   * down. Call it before the node starts.
+   */
+  public void restrictVotes(Predicate<PeerId> condition) {
+    mayVoteFor = condition;
   }
 
   @Override
@@ -67,6 +77,7 @@ public final class TermStorage implements RaftMetaStorage {
         .putLong(newTerm)
         .putInt(candidate.isEmpty() ? NO_VOTE : Peers.toNodeId(candidate.getEndpoint()));
     return disk.runOrReport(
-        () -> disk.writeSectorFile(file, FileFormat.appendChecksum(content).flip()));
+            () -> disk.writeSectorFile(file, FileFormat.appendChecksum(content).flip()))
+        && mayVoteFor.test(candidate);
   }
 }

@@ -1,0 +1,36 @@
+package dev.factd.raft;
+
+import dev.factd.raft.rpc.GroupChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Pauses single connections, which keep their order as TCP does. Thread-safe. */
+final class DelayingNetwork implements Consumer<ReceivedFrame> {
+  record Link(int senderId, int receiverId, boolean isBulk) {}
+
+  private final Map<Link, List<ReceivedFrame>> pausedLinks = new HashMap<>();
+
+  @Override
+  public synchronized void accept(ReceivedFrame frame) {
+    Link link =
+        new Link(frame.senderId(), frame.getReceiverId(), GroupChannel.isBulk(frame.getMessage()));
+    List<ReceivedFrame> queue = pausedLinks.get(link);
+    if (queue == null) {
+      frame.deliver();
+    } else {
+      queue.add(frame);
+    }
+  }
+
+  synchronized void pauseLink(Link link) {
+    pausedLinks.putIfAbsent(link, new ArrayList<>());
+  }
+
+  synchronized void resumeLinks() {
+    pausedLinks.values().forEach(queue -> queue.forEach(ReceivedFrame::deliver));
+    pausedLinks.clear();
+  }
+}
