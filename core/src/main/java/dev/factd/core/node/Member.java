@@ -5,7 +5,6 @@ import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
-import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
@@ -19,22 +18,17 @@ import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.shard.WorkerSession;
 import dev.factd.core.wire.ClusterLayout;
-import dev.factd.core.wire.Heartbeat;
-import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.core.wire.ShardReply;
-import dev.factd.core.wire.ShardRequest;
-import dev.factd.protocol.NodeInfo;
 import java.util.Collection;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's part in the cluster: it follows the layout, sends heartbeats and routes peer messages.
- * Runs on the node loop, apart from the {@link ShardHost} methods and {@link #receiveMessage}.
+ * A node's part in the cluster: it connects the replicas, runs their timers and follows the layout.
+ * Runs on the node loop, apart from the {@link ShardHost} methods, {@link #getLayout} and {@link
+ * #isRemoved}.
  */
 final class Member implements ShardHost, RootListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -48,6 +42,8 @@ final class Member implements ShardHost, RootListener {
   final ShardCalls calls;
   final LayoutController controller;
   final MembershipCalls membershipCalls;
+  final MessageRouter router;
+  final Heartbeats heartbeats;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -64,8 +60,9 @@ final class Member implements ShardHost, RootListener {
     this.loop = environment.getNodeLoop();
     ClusterLayout savedLayout = environment.getSavedLayout();
     this.layout = savedLayout.getGeneration() > 0 ? savedLayout : Genesis.createLayout(config);
+    this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);
-    this.calls = new ShardCalls(loop, directory, this::sendMessage, random.nextLong());
+    this.calls = new ShardCalls(loop, directory, router::sendMessage, random.nextLong());
     this.root =
         new RootReplica(
             config.nodeId(),
@@ -73,10 +70,11 @@ final class Member implements ShardHost, RootListener {
             config.barrierMode(),
             loop,
             directory,
-            this::sendMessage,
+            router::sendMessage,
             this::getVotingTerm,
             this);
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
+    this.heartbeats = new Heartbeats(this, router, failureDetector);
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
@@ -97,12 +95,16 @@ final class Member implements ShardHost, RootListener {
   /** Reports this node as not ready, and hands over its leaderships. It goes on serving. */
   void prepareToStop(CompletableFuture<Void> completion) {
     isStopping = true;
-    sendHeartbeat();
+    heartbeats.sendHeartbeat();
     new LeadershipHandover(this, completion).transferLeaderships();
   }
 
   ClusterLayout getLayout() {
     return layout;
+  }
+
+  boolean isRemoved() {
+    return isRemoved;
   }
 
   /** Whether the layout is the cluster's, and not only what the configuration implies. */
@@ -135,7 +137,7 @@ final class Member implements ShardHost, RootListener {
       failureDetector.resetTimeouts();
     }
     if (++tickCount % TICKS_PER_HEARTBEAT == 0) {
-      sendHeartbeat();
+      heartbeats.sendHeartbeat();
       controller.tick();
       replicas.advanceMoves();
     }
@@ -175,122 +177,16 @@ final class Member implements ShardHost, RootListener {
   }
 
   /** Accepts another node's layout if this node cannot get it from its own root replica. */
-  private void receiveLayout(ClusterLayout received) {
+  void receiveLayout(ClusterLayout received) {
     if (Layouts.isFormerNode(received, config.nodeId())
         || (!hasOpenedShards && received.getGeneration() > layout.getGeneration())) {
       adoptLayout(received);
     }
   }
 
-  private void receiveHeartbeat(int senderId, Heartbeat heartbeat) {
-    if (!root.isOpen()) {
-      // Its generation of 0 asks for the layout.
-      sendMessage(senderId, PeerMessage.newBuilder().setHeartbeat(createHeartbeat()).build());
-      return;
-    }
-    if (!heartbeat.getIsReady() && heartbeat.getLayoutGeneration() < layout.getGeneration()) {
-      sendLayout(senderId);
-    }
-    directory.recordHeartbeat(senderId, heartbeat);
-    failureDetector.recordHeartbeat(senderId);
-    root.learnStableRevision(heartbeat.getStableRevision());
-  }
-
-  private void sendLayout(int nodeId) {
-    sendMessage(nodeId, PeerMessage.newBuilder().setLayout(layout).build());
-  }
-
-  private static Heartbeat.Builder createHeartbeat() {
-    return Heartbeat.newBuilder().setSkipsReservedIndexes(true);
-  }
-
-  private void sendHeartbeat() {
-    Heartbeat.Builder heartbeat =
-        createHeartbeat()
-            .setIsReady(isReady())
-            .setStableRevision(getEvidence().getRevision())
-            .setLayoutGeneration(layout.getGeneration());
-    addLeadership(heartbeat, root.getLeadership(), false);
-    boolean isBacklogFull =
-        shards.getReplicas().stream().mapToLong(ShardReplica::getStaleCount).sum()
-            >= config.maxStaleFactCount();
-    for (ShardReplica replica : shards.getReplicas()) {
-      addLeadership(heartbeat, replica.getLeadership(), isBacklogFull);
-    }
-    PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
-    for (NodeInfo node : layout.getNodesList()) {
-      sendMessage(node.getId(), message);
-    }
-  }
-
-  private static void addLeadership(
-      Heartbeat.Builder heartbeat, @Nullable Leadership leadership, boolean isBacklogFull) {
-    if (leadership != null) {
-      heartbeat.addLeaderships(leadership.toBuilder().setIsBacklogFull(isBacklogFull));
-    }
-  }
-
   private long getVotingTerm(int shard) {
     ShardReplica replica = shards.getReplica(shard);
     return replica == null ? ConsensusGroup.RECOVERING : replica.getVotingTerm();
-  }
-
-  private void sendMessage(int nodeId, PeerMessage message) {
-    if (nodeId == config.nodeId()) {
-      receiveMessage(nodeId, message);
-    } else {
-      environment.sendMessage(nodeId, message);
-    }
-  }
-
-  void receiveMessage(int senderId, PeerMessage message) {
-    if (isRemoved) {
-      return;
-    }
-    if (Layouts.isFormerNode(layout, senderId)) {
-      if (message.hasHeartbeat()) {
-        sendLayout(senderId);
-      }
-      return;
-    }
-    switch (message.getMessageCase()) {
-      case SYNC -> loop.execute(() -> root.receiveSync(senderId, message.getSync()));
-      case HEARTBEAT -> loop.execute(() -> receiveHeartbeat(senderId, message.getHeartbeat()));
-      case LAYOUT -> loop.execute(() -> receiveLayout(message.getLayout()));
-      case MEMBERSHIP_CHANGE ->
-          loop.execute(() -> controller.receiveRequest(message.getMembershipChange()));
-      case WRITES -> loop.execute(() -> root.receiveWrites(message.getWrites()));
-      case REPAIR_REPORT -> loop.execute(() -> root.receiveRepairReport(message.getRepairReport()));
-      case SHARD_REPLY -> loop.execute(() -> calls.receiveReply(message.getShardReply()));
-      case SHARD_REQUEST -> receiveRequest(senderId, message.getShardRequest());
-      case SHARD_MESSAGE -> {
-        ShardReplica replica = shards.getReplica(message.getShardMessage().getTargetShard());
-        if (replica != null) {
-          replica.runAsLeader(leader -> leader.receiveMessage(message.getShardMessage()));
-        }
-      }
-      case PUBLICATION_SCHEDULE ->
-          shards.runOnLeaders(leader -> leader.receiveSchedule(message.getPublicationSchedule()));
-      case MESSAGE_NOT_SET -> {}
-    }
-  }
-
-  private void receiveRequest(int senderId, ShardRequest request) {
-    Consumer<ShardReply.Builder> replier =
-        reply ->
-            sendMessage(
-                senderId,
-                PeerMessage.newBuilder()
-                    .setShardReply(reply.setCallId(request.getCallId()).setTerm(request.getTerm()))
-                    .build());
-    Consumer<RequestException> refuser =
-        error -> replier.accept(ShardReply.newBuilder().setError(error.getDetail()));
-    ShardReplica replica = shards.getReplica(request.getShard());
-    if (replica == null) {
-      refuser.accept(ShardReplica.createNotLeaderError(request.getShard()));
-    } else {
-      replica.receiveRequest(request, replier, refuser);
-    }
   }
 
   @Override
@@ -313,7 +209,7 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void announceLeadership() {
-    loop.execute(this::sendHeartbeat);
+    loop.execute(heartbeats::sendHeartbeat);
   }
 
   @Override
@@ -346,7 +242,7 @@ final class Member implements ShardHost, RootListener {
   public void sendToLeader(int groupId, PeerMessage message) {
     int leaderId = directory.getLeaderId(groupId);
     if (leaderId != LeaderDirectory.NO_LEADER) {
-      sendMessage(leaderId, message);
+      router.sendMessage(leaderId, message);
     }
   }
 

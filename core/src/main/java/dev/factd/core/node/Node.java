@@ -7,11 +7,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
-import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
-import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.ClusterLayout;
-import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -23,7 +19,6 @@ import dev.factd.protocol.CreateRequestIdResponse;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
-import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
@@ -35,7 +30,6 @@ import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
-import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
@@ -45,14 +39,12 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** One factd node: validates and admits client requests, and hands them to its replicas. */
 public final class Node implements NodeApi {
@@ -64,6 +56,8 @@ public final class Node implements NodeApi {
   private final ClusterCalls calls;
   private final DefinitionLimits definitionLimits;
   private final ClientWrites writes;
+  private final SubscriptionCalls subscriptions;
+  private final StatusReader statusReader;
   private final Admission admission = new Admission("request bytes", 256 << 20);
 
   public Node(NodeConfig config, Environment environment) {
@@ -73,6 +67,8 @@ public final class Node implements NodeApi {
     this.calls = new ClusterCalls(member);
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
+    this.subscriptions = new SubscriptionCalls(member, writes);
+    this.statusReader = new StatusReader(member);
     this.lookups = new LookupHandler(member, member.loop, member.calls);
   }
 
@@ -235,10 +231,7 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkKey("name", request.getName());
           Requests.checkPrefix("prefix", request.getPrefix());
-          return writes
-              .resolveRequestId(request.getRequestId())
-              .thenCompose(id -> subscribeInShards(request.toBuilder().setRequestId(id).build()))
-              .thenApply(_ -> SubscribeResponse.getDefaultInstance());
+          return subscriptions.subscribe(request);
         });
   }
 
@@ -248,12 +241,7 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkKey("name", request.getName());
-          return writes
-              .resolveRequestId(request.getRequestId())
-              .thenApply(id -> request.toBuilder().setRequestId(id))
-              .thenCompose(
-                  call -> callShards(0, ShardRequest.newBuilder().setUnsubscribe(call).build()))
-              .thenApply(_ -> UnsubscribeResponse.getDefaultInstance());
+          return subscriptions.unsubscribe(request);
         });
   }
 
@@ -261,19 +249,6 @@ public final class Node implements NodeApi {
   public CompletableFuture<CreateRequestIdResponse> createRequestId() {
     return admit(CreateRequestIdRequest.getDefaultInstance(), writes::createRequestId)
         .thenApply(id -> CreateRequestIdResponse.newBuilder().setRequestId(id).build());
-  }
-
-  /** Shard 0 goes first, so that concurrent requests with different prefixes have one winner. */
-  private CompletableFuture<List<ShardReply>> subscribeInShards(SubscribeRequest request) {
-    ShardRequest call = ShardRequest.newBuilder().setSubscribe(request).build();
-    return member.calls.call(0, call.toBuilder()).thenCompose(_ -> callShards(1, call));
-  }
-
-  private CompletableFuture<List<ShardReply>> callShards(int firstShard, ShardRequest request) {
-    return ClusterCalls.awaitAll(
-        IntStream.range(firstShard, member.getShardCount())
-            .mapToObj(shard -> member.calls.call(shard, request.toBuilder()))
-            .toList());
   }
 
   @Override
@@ -288,18 +263,7 @@ public final class Node implements NodeApi {
 
   @Override
   public CompletableFuture<Topology> getTopology() {
-    CompletableFuture<Topology> future = new CompletableFuture<>();
-    member.loop.execute(
-        () -> {
-          if (member.hasJoined()) {
-            future.complete(buildTopology());
-          } else {
-            future.completeExceptionally(
-                new RequestException(
-                    ErrorCode.ERROR_CODE_UNAVAILABLE, "the node has not joined its cluster yet"));
-          }
-        });
-    return future;
+    return statusReader.getTopology();
   }
 
   @Override
@@ -309,59 +273,16 @@ public final class Node implements NodeApi {
         () ->
             calls
                 .callAfterBarrier(() -> member.membershipCalls.startCall(request))
-                .thenApplyAsync(_ -> buildTopology(), member.loop));
-  }
-
-  private Topology buildTopology() {
-    ClusterLayout layout = member.getLayout();
-    Topology.Builder topology =
-        Topology.newBuilder()
-            .setNodeId(member.getConfig().nodeId())
-            .setClusterUid(layout.getClusterUid())
-            .addAllNodes(layout.getNodesList())
-            .addAllRootVoters(layout.getVotersList())
-            .addAllLeavingNodes(layout.getLeavingNodesList())
-            .setIsRebalancing(member.controller.isRebalancing(layout))
-            .setRevision(member.getEvidence().getRevision());
-    int rootLeaderId = member.directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
-    if (rootLeaderId != LeaderDirectory.NO_LEADER) {
-      topology.setRootLeader(rootLeaderId);
-    }
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      ShardInfo.Builder info =
-          topology
-              .addShardsBuilder()
-              .addAllReplicas(layout.getShards(shard).getReplicasList())
-              .addAllTargetReplicas(layout.getShards(shard).getTargetList());
-      int groupId = LeaderDirectory.getGroupId(shard);
-      Leadership leadership = member.directory.getLeadership(groupId);
-      if (leadership != null) {
-        info.setLeader(member.directory.getLeaderId(groupId)).setLeaderTerm(leadership.getTerm());
-      }
-    }
-    return topology.build();
+                .thenApplyAsync(_ -> statusReader.buildTopology(), member.loop));
   }
 
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
-    return ClusterCalls.awaitAll(
-            member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList())
-        .thenApplyAsync(
-            shards -> {
-              NodeStatus.Builder status =
-                  NodeStatus.newBuilder()
-                      .setTopology(buildTopology())
-                      .setIsReady(member.isReady())
-                      .addAllShards(shards)
-                      .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
-              member.root.fillStatus(status);
-              return status.build();
-            },
-            member.loop);
+    return statusReader.getStatus();
   }
 
   @Override
   public void receiveMessage(int senderId, PeerMessage message) {
-    member.receiveMessage(senderId, message);
+    member.router.receiveMessage(senderId, message);
   }
 }

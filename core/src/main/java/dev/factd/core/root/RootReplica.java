@@ -16,10 +16,8 @@ import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
-import dev.factd.core.wire.RootSnapshotHeader;
 import dev.factd.core.wire.Sync;
 import dev.factd.protocol.NodeStatus;
-import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
@@ -274,28 +272,13 @@ public final class RootReplica implements StateMachine {
       return;
     }
     status
-        .setRoot(describeReplica(group, leader == null ? null : leader.term, appliedIndex))
+        .setRoot(
+            ReplicaStatuses.describeReplica(
+                group, leader == null ? null : leader.term, appliedIndex))
         .setTombstoneCount(state.table.getTombstoneCount());
     if (leader != null) {
       leader.coalescer.fillStatus(status);
     }
-  }
-
-  /**
-   * Describes a replica of any group. A leader reports the term that it leads. It may already have
-   * voted in a later one, which another node leads.
-   */
-  public static ReplicaStatus describeReplica(
-      ConsensusGroup group, @Nullable Long leaderTerm, long appliedIndex) {
-    long term = group.getVotingTerm();
-    long followerTerm = term == ConsensusGroup.RECOVERING ? 0 : term;
-    return ReplicaStatus.newBuilder()
-        .setIsLeader(leaderTerm != null)
-        .setTerm(leaderTerm != null ? leaderTerm : followerTerm)
-        .setAppliedIndex(appliedIndex)
-        .setIsRecovering(term == ConsensusGroup.RECOVERING)
-        .setRecoveryDetail(group.describeRecovery())
-        .build();
   }
 
   @Override
@@ -316,9 +299,7 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader =
-        new RootLeader(
-            term, Objects.requireNonNull(group), loop, state, barrier.getPacing(), directory);
+    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), directory);
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     if (state.layout.getGeneration() == 0) {
@@ -366,17 +347,10 @@ public final class RootReplica implements StateMachine {
   }
 
   private void installSnapshot(RootSnapshot.Contents contents) {
-    RootSnapshotHeader header = contents.header();
     // Other nodes may have supplied entries past the snapshot.
-    if (header.getRevision() > state.table.getRevision()) {
-      state.table.dropTombstones(header.getDroppedThrough());
-      state.table.replaceRows(contents.rows());
-      state.table.setRevision(header.getRevision());
-      state.history = contents.history();
-      state.layout = header.getLayout();
-      state.holdPolicies.clear();
-      state.holdPolicies.putAll(header.getHoldPoliciesMap());
-      feed.skipThrough(header.getRevision());
+    if (contents.header().getRevision() > state.table.getRevision()) {
+      contents.replaceState(state);
+      feed.skipThrough(state.table.getRevision());
       barrier.restartForNewVoters();
       pendingWrites.onEvidenceReset();
       listener.onLayoutChange(getLayout());

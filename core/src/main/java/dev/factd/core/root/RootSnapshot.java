@@ -20,7 +20,17 @@ final class RootSnapshot implements StateMachine.Snapshot {
       RootSnapshotHeader header,
       WriteHistory history,
       EvidenceRows rows,
-      List<FeedEntry> unstableEntries) {}
+      List<FeedEntry> unstableEntries) {
+    void replaceState(RootState state) {
+      state.table.dropTombstones(header.getDroppedThrough());
+      state.table.replaceRows(rows);
+      state.table.setRevision(header.getRevision());
+      state.history = history;
+      state.layout = header.getLayout();
+      state.holdPolicies.clear();
+      state.holdPolicies.putAll(header.getHoldPoliciesMap());
+    }
+  }
 
   private final RootSnapshotHeader header;
   private final WriteHistory history;

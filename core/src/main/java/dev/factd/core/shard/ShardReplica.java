@@ -13,7 +13,7 @@ import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
-import dev.factd.core.root.RootReplica;
+import dev.factd.core.root.ReplicaStatuses;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
@@ -232,7 +232,7 @@ public final class ShardReplica implements StateMachine {
         ShardStatus.newBuilder()
             .setShard(shard)
             .setReplica(
-                RootReplica.describeReplica(
+                ReplicaStatuses.describeReplica(
                     getGroup(), current == null ? null : current.term, appliedIndex))
             .setFactCount(store.getTable().getSize())
             .setMemoryBytes(store.getMemoryBytes())

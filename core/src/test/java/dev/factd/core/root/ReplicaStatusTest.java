@@ -15,13 +15,13 @@ class ReplicaStatusTest {
 
   @Test
   void leaderThatHasVotedForItsSuccessorReportsTheTermThatItLeads() {
-    assertThat(RootReplica.describeReplica(groupInTerm4, 3L, 0))
+    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, 3L, 0))
         .isEqualTo(ReplicaStatus.newBuilder().setIsLeader(true).setTerm(3).build());
   }
 
   @Test
   void followerReportsItsVotingTerm() {
-    assertThat(RootReplica.describeReplica(groupInTerm4, null, 0))
+    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, null, 0))
         .isEqualTo(ReplicaStatus.newBuilder().setTerm(4).build());
   }
 }

@@ -1,0 +1,90 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import java.util.function.Consumer;
+
+/** Passes each peer message to the part of the node that handles it. Thread-safe. */
+final class MessageRouter {
+  private final Member member;
+  private final Environment environment;
+  private final EventLoop loop;
+
+  MessageRouter(Member member, Environment environment) {
+    this.member = member;
+    this.environment = environment;
+    this.loop = environment.getNodeLoop();
+  }
+
+  /** {@code nodeId} may be that of this node. */
+  void sendMessage(int nodeId, PeerMessage message) {
+    if (nodeId == member.getConfig().nodeId()) {
+      receiveMessage(nodeId, message);
+    } else {
+      environment.sendMessage(nodeId, message);
+    }
+  }
+
+  void sendLayout(int nodeId) {
+    sendMessage(nodeId, PeerMessage.newBuilder().setLayout(member.getLayout()).build());
+  }
+
+  void receiveMessage(int senderId, PeerMessage message) {
+    if (member.isRemoved()) {
+      return;
+    }
+    if (Layouts.isFormerNode(member.getLayout(), senderId)) {
+      if (message.hasHeartbeat()) {
+        sendLayout(senderId);
+      }
+      return;
+    }
+    switch (message.getMessageCase()) {
+      case SYNC -> loop.execute(() -> member.root.receiveSync(senderId, message.getSync()));
+      case HEARTBEAT ->
+          loop.execute(() -> member.heartbeats.receiveHeartbeat(senderId, message.getHeartbeat()));
+      case LAYOUT -> loop.execute(() -> member.receiveLayout(message.getLayout()));
+      case MEMBERSHIP_CHANGE ->
+          loop.execute(() -> member.controller.receiveRequest(message.getMembershipChange()));
+      case WRITES -> loop.execute(() -> member.root.receiveWrites(message.getWrites()));
+      case REPAIR_REPORT ->
+          loop.execute(() -> member.root.receiveRepairReport(message.getRepairReport()));
+      case SHARD_REPLY -> loop.execute(() -> member.calls.receiveReply(message.getShardReply()));
+      case SHARD_REQUEST -> receiveRequest(senderId, message.getShardRequest());
+      case SHARD_MESSAGE -> {
+        ShardReplica replica = member.shards.getReplica(message.getShardMessage().getTargetShard());
+        if (replica != null) {
+          replica.runAsLeader(leader -> leader.receiveMessage(message.getShardMessage()));
+        }
+      }
+      case PUBLICATION_SCHEDULE ->
+          member.shards.runOnLeaders(
+              leader -> leader.receiveSchedule(message.getPublicationSchedule()));
+      case MESSAGE_NOT_SET -> {}
+    }
+  }
+
+  private void receiveRequest(int senderId, ShardRequest request) {
+    Consumer<ShardReply.Builder> replier =
+        reply ->
+            sendMessage(
+                senderId,
+                PeerMessage.newBuilder()
+                    .setShardReply(reply.setCallId(request.getCallId()).setTerm(request.getTerm()))
+                    .build());
+    Consumer<RequestException> refuser =
+        error -> replier.accept(ShardReply.newBuilder().setError(error.getDetail()));
+    ShardReplica replica = member.shards.getReplica(request.getShard());
+    if (replica == null) {
+      refuser.accept(ShardReplica.createNotLeaderError(request.getShard()));
+    } else {
+      replica.receiveRequest(request, replier, refuser);
+    }
+  }
+}

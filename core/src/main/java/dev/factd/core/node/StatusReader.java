@@ -1,0 +1,85 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Leadership;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.Topology;
+import java.util.concurrent.CompletableFuture;
+
+/** Describes the cluster and this node to clients. Thread-safe. */
+final class StatusReader {
+  private final Member member;
+
+  StatusReader(Member member) {
+    this.member = member;
+  }
+
+  CompletableFuture<Topology> getTopology() {
+    CompletableFuture<Topology> future = new CompletableFuture<>();
+    member.loop.execute(
+        () -> {
+          if (member.hasJoined()) {
+            future.complete(buildTopology());
+          } else {
+            future.completeExceptionally(
+                new RequestException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE, "the node has not joined its cluster yet"));
+          }
+        });
+    return future;
+  }
+
+  /** Runs on the node loop. */
+  Topology buildTopology() {
+    ClusterLayout layout = member.getLayout();
+    Topology.Builder topology =
+        Topology.newBuilder()
+            .setNodeId(member.getConfig().nodeId())
+            .setClusterUid(layout.getClusterUid())
+            .addAllNodes(layout.getNodesList())
+            .addAllRootVoters(layout.getVotersList())
+            .addAllLeavingNodes(layout.getLeavingNodesList())
+            .setIsRebalancing(member.controller.isRebalancing(layout))
+            .setRevision(member.getEvidence().getRevision());
+    int rootLeaderId = member.directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
+    if (rootLeaderId != LeaderDirectory.NO_LEADER) {
+      topology.setRootLeader(rootLeaderId);
+    }
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      ShardInfo.Builder info =
+          topology
+              .addShardsBuilder()
+              .addAllReplicas(layout.getShards(shard).getReplicasList())
+              .addAllTargetReplicas(layout.getShards(shard).getTargetList());
+      int groupId = LeaderDirectory.getGroupId(shard);
+      Leadership leadership = member.directory.getLeadership(groupId);
+      if (leadership != null) {
+        info.setLeader(member.directory.getLeaderId(groupId)).setLeaderTerm(leadership.getTerm());
+      }
+    }
+    return topology.build();
+  }
+
+  CompletableFuture<NodeStatus> getStatus() {
+    return ClusterCalls.awaitAll(
+            member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList())
+        .thenApplyAsync(
+            shards -> {
+              NodeStatus.Builder status =
+                  NodeStatus.newBuilder()
+                      .setTopology(buildTopology())
+                      .setIsReady(member.isReady())
+                      .addAllShards(shards)
+                      .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
+              member.root.fillStatus(status);
+              return status.build();
+            },
+            member.loop);
+  }
+}

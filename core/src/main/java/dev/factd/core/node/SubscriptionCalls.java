@@ -1,0 +1,50 @@
+package dev.factd.core.node;
+
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.UnsubscribeRequest;
+import dev.factd.protocol.UnsubscribeResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Applies validated subscription changes in every shard. Thread-safe. */
+final class SubscriptionCalls {
+  private final Member member;
+  private final ClientWrites writes;
+
+  SubscriptionCalls(Member member, ClientWrites writes) {
+    this.member = member;
+    this.writes = writes;
+  }
+
+  CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request) {
+    return writes
+        .resolveRequestId(request.getRequestId())
+        .thenCompose(id -> subscribeInShards(request.toBuilder().setRequestId(id).build()))
+        .thenApply(_ -> SubscribeResponse.getDefaultInstance());
+  }
+
+  CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request) {
+    return writes
+        .resolveRequestId(request.getRequestId())
+        .thenApply(id -> request.toBuilder().setRequestId(id))
+        .thenCompose(call -> callShards(0, ShardRequest.newBuilder().setUnsubscribe(call).build()))
+        .thenApply(_ -> UnsubscribeResponse.getDefaultInstance());
+  }
+
+  /** Shard 0 goes first, so that concurrent requests with different prefixes have one winner. */
+  private CompletableFuture<List<ShardReply>> subscribeInShards(SubscribeRequest request) {
+    ShardRequest call = ShardRequest.newBuilder().setSubscribe(request).build();
+    return member.calls.call(0, call.toBuilder()).thenCompose(_ -> callShards(1, call));
+  }
+
+  private CompletableFuture<List<ShardReply>> callShards(int firstShard, ShardRequest request) {
+    return ClusterCalls.awaitAll(
+        IntStream.range(firstShard, member.getShardCount())
+            .mapToObj(shard -> member.calls.call(shard, request.toBuilder()))
+            .toList());
+  }
+}
