@@ -23,17 +23,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Facts keep reaching VALID while their rate changes 50 times a second (P2, P3). */
-@Execution(ExecutionMode.CONCURRENT)
 class ChurnTest extends SharedClusterTestBase {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
   private static final Duration COMPUTE_TIME = Duration.ofMillis(200);
 
-  @Test
+  @ConcurrentTest
   void slowDependentsBecomeValidThroughoutOneMinuteOfChurn() throws Exception {
     List<String> keys = createKeys("churn/quote/", 20);
     Churn churn = new Churn("churn/rate", keys);
@@ -55,7 +51,7 @@ class ChurnTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void chainOfTwoSecondsBecomesValidRepeatedlyDuringChurn() {
     List<String> keys = createKeys("chain/", 10);
     Churn churn = new Churn("chain/rate", List.of(keys.getLast()));

@@ -8,7 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** A test that runs concurrently with the other such tests of its class. */
+/**
+ * A test that runs concurrently with the other such tests of its class. Annotate methods only: with
+ * one fork, a concurrent class also overlaps other classes.
+ */
 @Test
 @Execution(ExecutionMode.CONCURRENT)
 @Target(ElementType.METHOD)

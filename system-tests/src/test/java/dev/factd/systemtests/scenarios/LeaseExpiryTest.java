@@ -23,17 +23,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A worker that is paused for 30 s past its 10 s lease commits nothing (P3). */
-@Execution(ExecutionMode.CONCURRENT)
 class LeaseExpiryTest extends SharedClusterTestBase {
   private static final Duration PAUSE = Duration.ofSeconds(30);
 
-  @Test
+  @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseAndKeepsNewerLease() throws Exception {
     NoticeRecorder notices = new NoticeRecorder();
     try (NoticeConsumer _ = defineQuote("taken", notices);
@@ -54,7 +50,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseWithoutNewerLease() throws Exception {
     NoticeRecorder notices = new NoticeRecorder();
     try (NoticeConsumer _ = defineQuote("expired", notices);
@@ -70,7 +66,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void rejectsCommitOfPausedProcessAfterAnotherWorkerCommitted(@TempDir Path directory)
       throws Exception {
     NoticeRecorder notices = new NoticeRecorder();
@@ -88,7 +84,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void rejectsCommitOfPausedProcessByExpiryAlone(@TempDir Path directory) throws Exception {
     NoticeRecorder notices = new NoticeRecorder();
     try (NoticeConsumer _ = defineQuote("alone", notices);

@@ -33,15 +33,11 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.awaitility.core.ThrowingRunnable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Repairs that race with writes, form cycles or crash their workers (P2, P3). */
-@Execution(ExecutionMode.CONCURRENT)
 class RepairTest extends SharedClusterTestBase {
-  @Test
+  @ConcurrentTest
   void rejectsFirstCommitWhoseInputChangedDuringComputation() throws Exception {
     client.put("lost/rate", encodeNumber(1));
     client.define(createDefinition("lost/quote", "lost"));
@@ -62,7 +58,7 @@ class RepairTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void downstreamFactsStayStaleUntilEachIsRepaired() {
     List<String> keys = List.of("cost", "tax", "quote");
     List<FactFunction> functions =
@@ -91,7 +87,7 @@ class RepairTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void cycleAcrossConcurrentComputationsFailsAndRecovers() throws Exception {
     List<String> keys = List.of("cycle/a", "cycle/b");
     FactFunction function =
@@ -130,7 +126,7 @@ class RepairTest extends SharedClusterTestBase {
     }
   }
 
-  @Test
+  @ConcurrentTest
   void factThatCrashesWorkersBlocksNoOtherFact(@TempDir Path directory) throws Exception {
     List<String> keys = createKeys("crash/", 1000);
     String crashingKey = keys.get(500);
