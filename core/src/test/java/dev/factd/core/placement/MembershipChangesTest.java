@@ -38,6 +38,13 @@ class MembershipChangesTest {
         .hasMessageContaining("would leave 2 nodes for 3 replicas");
   }
 
+  @Test
+  void refusesANodeAboveTheLimit() {
+    ClusterLayout layout = addNode(createLayout(1023, 2), createNode(1023, "", ""));
+    assertThatThrownBy(() -> addNode(layout, createNode(1024, "", "")))
+        .hasMessageContaining("the limit is 1024 nodes");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0,  new:1,     new:2,   '',  ids are not reused",

@@ -115,6 +115,7 @@ final class ServerOptionsTest {
           --nodes 1=127.0.0.1:1:2                  | needs --address
           --nodes 0=127.0.0.1:1:2 --replicas 3     | at most the node count 1
           --nodes 0=127.0.0.1:1:2 --shards 0       | --shards must be from 1
+          --nodes 0=127.0.0.1:1:2 --shards 1025    | --shards must be from 1 to 1024
           --nodes 0=127.0.0.1:1:2 --cluster-id a/b | --cluster-id must be
           --nodes 0=127.0.0.1:1:2 --force-members 1 | must include this node
           """)

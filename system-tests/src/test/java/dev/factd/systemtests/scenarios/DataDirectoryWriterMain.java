@@ -154,9 +154,7 @@ final class DataDirectoryWriterMain {
   }
 
   private long getLagCount(String subscription) {
-    return client.getNodeStatus().getShardsList().stream()
-        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
-        .filter(status -> status.getName().equals(subscription))
+    return cluster.getSubscriptionStatuses(subscription).stream()
         .mapToLong(SubscriptionStatus::getLagCount)
         .sum();
   }

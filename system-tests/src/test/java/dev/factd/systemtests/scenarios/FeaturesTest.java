@@ -241,9 +241,7 @@ class FeaturesTest extends SharedClusterTestBase {
   }
 
   private boolean hasTwoConsumers(String subscription) {
-    return cluster.getShardStatuses().stream()
-        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
-        .filter(status -> status.getName().equals(subscription))
+    return cluster.getSubscriptionStatuses(subscription).stream()
         .allMatch(status -> status.getConsumerCount() == 2);
   }
 }

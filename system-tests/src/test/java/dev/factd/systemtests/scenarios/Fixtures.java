@@ -1,6 +1,7 @@
 package dev.factd.systemtests.scenarios;
 
 import com.google.protobuf.ByteString;
+import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Definition;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.FactFunction;
@@ -64,6 +65,12 @@ final class Fixtures {
 
   static void waitUntil(String description, Callable<Boolean> condition) {
     configureWait().alias(description).until(condition);
+  }
+
+  static void waitUntilNotReady(LocalNode node) {
+    waitUntil(
+        "node " + node.getId() + " reports the partition",
+        () -> node.fetchStatus().filter(status -> !status.getIsReady()).isPresent());
   }
 
   /** Returns the first result of {@code supplier} that matches {@code condition}. */

@@ -14,6 +14,7 @@ import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
@@ -88,16 +89,17 @@ final class ManualWorker implements AutoCloseable {
 
   /** Sends one result and waits for its outcome. Only a commit uses {@code value}. */
   Outcome sendResult(Claim claim, ResultKind kind, long value) throws InterruptedException {
+    return sendResult(claim, Result.newBuilder().setKind(kind).setValue(encodeNumber(value)));
+  }
+
+  Outcome sendResult(Claim claim, Result.Builder result) throws InterruptedException {
     WorkRequest.Builder request = WorkRequest.newBuilder();
     request
         .addResultsBuilder()
         .setShard(claim.shard())
         .setTerm(claim.term())
-        .addResultsBuilder()
-        .setCounter(claim.lease().getCounter())
-        .setFactId(claim.lease().getFactId())
-        .setKind(kind)
-        .setValue(encodeNumber(value));
+        .addResults(
+            result.setCounter(claim.lease().getCounter()).setFactId(claim.lease().getFactId()));
     sendRequest(claim.nodeId(), request);
     return takeNext(outcomes).getOutcomes(0);
   }

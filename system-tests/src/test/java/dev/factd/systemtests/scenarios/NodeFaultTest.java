@@ -14,6 +14,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.parseIndex;
 import static dev.factd.systemtests.scenarios.Fixtures.takeNext;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntilNotReady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -324,12 +325,6 @@ class NodeFaultTest {
         versions.forEach((key, version) -> assertThat(newVersions.get(key)).isGreaterThan(version));
       }
     }
-  }
-
-  private static void waitUntilNotReady(LocalNode node) {
-    waitUntil(
-        "node " + node.getId() + " reports the partition",
-        () -> node.fetchStatus().filter(status -> !status.getIsReady()).isPresent());
   }
 
   private static boolean hasSnapshot(LocalNode node, int groupId) {

@@ -10,6 +10,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.client.NoticeConsumer;
@@ -17,6 +18,7 @@ import dev.factd.client.NoticeHandler;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.worker.Attempt;
 import dev.factd.worker.Worker;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +78,44 @@ class OutboxTest {
           .isNotEmpty()
           .allMatch(commit -> notices.getVersions(commit.key()).contains(commit.version()));
     }
+  }
+
+  @ConcurrentTest
+  void deliveryPausesAtFourMebibytesUntilTheyAreAcknowledged(@TempDir Path directory)
+      throws Exception {
+    List<String> keys = createKeys(LONG_PREFIX, 7000);
+    NoticeRecorder notices = new NoticeRecorder();
+    NoticeRecorder referenceNotices = new NoticeRecorder();
+    List<NoticeBatch> batches = new CopyOnWriteArrayList<>();
+    NoticeHandler handler =
+        batch -> {
+          notices.handleBatch(batch);
+          batches.add(batch);
+        };
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      client.subscribe("manual", "");
+      try (NoticeConsumer consumer = client.consumeWithManualAcknowledgement("manual", handler);
+          NoticeConsumer _ = referenceNotices.subscribe(client, "quote/");
+          Worker _ = cluster.buildWorker().register("quote", _ -> encodeNumber(1)).start()) {
+        // Small steps bound the size of the batch that reaches the limit.
+        for (List<String> part : Lists.partition(keys, 500)) {
+          client.defineAll(createDefinitions(part, "quote"));
+          referenceNotices.waitForVersions(cluster.waitForValues(part, 1));
+        }
+        waitUntil("4 MiB are delivered", () -> sumBatchBytes(batches) >= 4 << 20);
+        List<NoticeBatch> delivered = List.copyOf(batches);
+        assertThat(sumBatchBytes(delivered.subList(0, delivered.size() - 1))).isLessThan(4 << 20);
+        assertThat(notices.getNoticeCount()).isLessThan(keys.size());
+
+        consumer.acknowledge(0, delivered.getLast().getLastVersion());
+        notices.waitForVersions(cluster.waitForValues(keys, 1));
+      }
+    }
+  }
+
+  private static int sumBatchBytes(List<NoticeBatch> batches) {
+    return batches.stream().mapToInt(NoticeBatch::getSerializedSize).sum();
   }
 
   @ConcurrentTest

@@ -3,6 +3,8 @@ package dev.factd.systemtests.scenarios;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
 import static dev.factd.protocol.KeyKind.KEY_KIND_FACT;
+import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
+import static dev.factd.protocol.ResultKind.RESULT_KIND_FAIL;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
@@ -12,6 +14,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.parseIndex;
 import static dev.factd.systemtests.scenarios.Fixtures.readEvidenceNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.readFactNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitForResult;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,12 +26,15 @@ import dev.factd.client.PermanentException;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Limits;
-import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Result;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +70,15 @@ class SizeLimitsTest extends SharedClusterTestBase {
           .hasMessageContaining(Integer.toString(Limits.MAX_VALUE_BYTES));
       waitForFailure("oversized", Limits.MAX_VALUE_BYTES);
     }
+  }
+
+  @Test
+  void refusesEvidenceReadAbove32Mebibytes() {
+    client.put("repeated", createRandomValue(0));
+    assertThat(client.getAll(Collections.nCopies(31, "repeated")).getRecordsCount()).isEqualTo(31);
+    assertThatThrownBy(() -> client.getAll(Collections.nCopies(33, "repeated")))
+        .isInstanceOf(PermanentException.class)
+        .hasMessageContaining(Integer.toString(32 << 20));
   }
 
   @ParameterizedTest
@@ -107,6 +122,52 @@ class SizeLimitsTest extends SharedClusterTestBase {
     FactFunction function = context -> encodeNumber(context.readEvidence(keys).size());
     try (Worker _ = cluster.buildWorker().register("tooWide", function).start()) {
       waitForFailure("tooWide", Limits.MAX_DIRECT_INPUT_COUNT);
+    }
+  }
+
+  @Test
+  void workerTruncatesFailureMessageThatExceedsOneRequest() {
+    client.define(createDefinition("verbose", "verbose"));
+    String message = "x".repeat(Limits.MAX_MESSAGE_BYTES);
+    FactFunction function =
+        _ -> {
+          throw new IllegalStateException(message);
+        };
+    try (Worker _ = cluster.buildWorker().register("verbose", function).start()) {
+      assertThat(waitForFailureMessage("verbose"))
+          .hasSize(2000)
+          .startsWith("java.lang.IllegalStateException: xxx")
+          .endsWith("x...");
+    }
+  }
+
+  @Test
+  void serverTruncatesFailureMessage() throws InterruptedException {
+    client.define(createDefinition("manual", "manual"));
+    Result.Builder failure =
+        Result.newBuilder().setKind(RESULT_KIND_FAIL).setFailureMessage("x".repeat(2001));
+    try (ManualWorker worker = new ManualWorker(cluster, "manual")) {
+      assertThat(worker.sendResult(worker.claimLease(), failure)).isEqualTo(OUTCOME_ACCEPTED);
+      assertThat(waitForFailureMessage("manual")).isEqualTo("x".repeat(1997) + "...");
+    }
+  }
+
+  @Test
+  void failureMessageOfLongCycleHas64Keys() {
+    List<String> keys = createKeys("ring/", 100);
+    client.defineAll(createDefinitions(keys, "ring"));
+    FactFunction function =
+        context -> context.readFact(keys.get((parseIndex(context.getKey()) + 1) % keys.size()));
+    try (Worker _ = cluster.buildWorker().register("ring", function).start()) {
+      String message = waitForFailureMessage(keys.getFirst());
+      assertThat(
+              Pattern.compile("ring/\\d+")
+                  .matcher(message)
+                  .results()
+                  .map(MatchResult::group)
+                  .distinct())
+          .as(message)
+          .hasSize(64);
     }
   }
 
@@ -198,11 +259,13 @@ class SizeLimitsTest extends SharedClusterTestBase {
 
   private void waitForFailure(String key, int limit) {
     waitUntilAsserted(
-        () -> {
-          LookupResult result = client.lookup(key);
-          assertThat(result.getStatus()).isEqualTo(FACT_STATUS_FAILED);
-          assertThat(result.getMessage()).contains(Integer.toString(limit));
-        });
+        () -> assertThat(waitForFailureMessage(key)).contains(Integer.toString(limit)));
+  }
+
+  private String waitForFailureMessage(String key) {
+    return waitForResult(
+            () -> client.lookup(key), result -> result.getStatus() == FACT_STATUS_FAILED)
+        .getMessage();
   }
 
   private static List<InputKey> createInputKeys(KeyKind kind, List<String> keys) {

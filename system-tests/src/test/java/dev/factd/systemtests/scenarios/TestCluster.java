@@ -18,6 +18,7 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Slots;
+import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.Worker;
@@ -99,6 +100,14 @@ final class TestCluster implements AutoCloseable {
   List<ShardStatus> getShardStatuses() {
     return pinnedClients.stream()
         .flatMap(node -> node.getNodeStatus().getShardsList().stream())
+        .toList();
+  }
+
+  /** Returns the status of the subscription {@code name} on the leader of each shard. */
+  List<SubscriptionStatus> getSubscriptionStatuses(String name) {
+    return getShardStatuses().stream()
+        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
+        .filter(status -> status.getName().equals(name))
         .toList();
   }
 
