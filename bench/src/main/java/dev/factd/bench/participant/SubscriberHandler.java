@@ -24,9 +24,8 @@ final class SubscriberHandler implements RoleHandler {
   /** How long the kill of stop_subscriber waits for a batch to leave unacknowledged. */
   private static final long WITHHOLD_TIMEOUT_MILLIS = 500;
 
-  // A slow subscriber blocks for the first part of each period, so that its SDK has a backlog.
-  private static final long STALL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  /** Gives the SDK of a slow subscriber a backlog in each storm. */
+  private static final Duration SLOW_BATCH_DELAY = Duration.ofMillis(2);
 
   private final RoleContext context;
   private final HistoryWriter history;
@@ -116,8 +115,7 @@ final class SubscriberHandler implements RoleHandler {
       Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
     }
     if (isSlow && isMeasuring) {
-      long remainingNanos = STALL_NANOS - Math.floorMod(receiveNanos, STALL_PERIOD_NANOS);
-      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(remainingNanos));
+      Uninterruptibles.sleepUninterruptibly(SLOW_BATCH_DELAY);
     }
   }
 }
