@@ -77,6 +77,32 @@ The history had node 0 as the leader of term 3 and, 3 s later, of term 4, when l
 term. The recorder kept that first claim and ignored the second, so the history cannot name the true leader. A leader now reports the term
 that it leads, and two claims of one term fail the run.
 
+## Deletes and redefinitions
+
+Until `c4c6ac2`, only the simulation had them under random faults.
+
+| Option | Verdict |
+| --- | --- |
+| A client that checks its own answers, like `create_and_delete` | Rejected: it sees neither dependents, commits nor notices. |
+| Change any fact, with unknown outcomes | Not built. Nobody reads a definition's version, so such a write would stay an alternative for the rest of the run. |
+| Two more evidence ids for each fact, one writer for each key, and retries until the outcome is known | Chosen. P2 and P3 needed no new rule. |
+
+A define has no revision. The history therefore gives the next definition's parameter to the delete's revision, and a separate event
+has the times between which the fact may or must be absent. An answer with version 0 counts as the newest version before the next commit.
+
+The first 36 runs had no violation. A sweep that marks no fact stale, which needs a delete to show, now gives 1,059 violations of P2 in one run.
+
+## Mutations on real processes
+
+One run each caught 12 of 18 mutations. These passed: an unstable revision revealed, no leadership check, a lease that never expires, an ignored
+function timeout, an ignored token term, and notices dropped at the quota (that run drew `full_outbox` too late to fill it).
+The simulation catches each within 1,000 seeds, so real runs do not replace it.
+
+The nineteenth run found a fault in the launcher: a paused node still renamed a file while its directory was copied, because SIGSTOP is asynchronous.
+
+Code review, not a run, found that the SDK could skip notices when a stream ended with more than 64 batches queued. Both subscribers always kept up.
+One that blocked for 1.5 s of every 4 s missed the unfixed bug in three runs: the handler has to take a batch while the queue is being filtered.
+
 ## Earlier runs
 
 None had a violation, and all but the seven below converged. [docs/verification.md](../docs/verification.md) has the method and the present figures.
@@ -114,5 +140,5 @@ The default mix has 1.5 membership changes in 120 s. `--faults add_node,remove_n
 | --- | --- | --- |
 | 507, `deb1765` | A shard never elected a leader | Only the new voter had the last entries, and the two others had configurations without it. SOFAJRaft refuses a pre-vote from outside the receiver's configuration. One partition and one dead node suffice. The simulated Raft grants such votes, so no seed could find it. `RaftNode` now grants the pre-vote to a newer log. |
 | 613, 623, 703, 706, 709, 716, `f6ce6cc` | A new node's port was in use | Those machines take ephemeral ports from 16384 to 32767, where local clusters have theirs. Later runs used a network namespace with Linux's default range, with the same seeds and options, and passed. |
-| 905, `a2f5096` | No fact converged | The run had removed every founding node, and the final read timed out on a founder's address. The likely cause is that its client starts from the founders' endpoints. Not fixed. |
+| 905, `a2f5096` | No fact converged | The run had removed every founding node, and the final read timed out on a founder's address. Its client started from the founders' endpoints. Seeds 1115 and 1121 at `6c806d5` failed likewise. Participants now learn added endpoints. The SDK's long-lived clients follow the topology, and were not affected. |
 | 914, `a2f5096` | Node 5 never became ready | Open. It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. A hypothesis from reading SOFAJRaft's `Replicator`, not reproduced: a probe's rejection arrives after an `InstallSnapshot` that the follower refused. It discards that call and leaves the state `Snapshot`, so every later `installSnapshot` returns at once, and heartbeats succeed because the log is compacted. Restarting a replicator that lags with no call outstanding would end it. |
