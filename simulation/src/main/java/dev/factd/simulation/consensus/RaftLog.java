@@ -62,6 +62,10 @@ final class RaftLog {
     return index == getSnapshotIndex() ? snapshot.membership : getEntry(index).membership;
   }
 
+  Membership getLastMembership() {
+    return getMembership(getLastIndex());
+  }
+
   Entry getEntry(long index) {
     return entries.get(toOffset(index));
   }
