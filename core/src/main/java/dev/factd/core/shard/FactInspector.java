@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,12 @@ import java.util.function.Consumer;
 
 /** Explains and lists facts. Call it only after a barrier and a leadership check. */
 final class FactInspector {
+  private record WaitingScan(long revision, Runnable onApplied, Runnable onLeaderStop) {}
+
   private final ShardLeader leader;
+
+  // In ascending order of revision.
+  private final ArrayDeque<WaitingScan> waitingScans = new ArrayDeque<>();
 
   FactInspector(ShardLeader leader) {
     this.leader = leader;
@@ -157,29 +163,33 @@ final class FactInspector {
     }
   }
 
-  /**
-   * Call once every write before the request has applied. Answers once the deletes and
-   * redefinitions of the page's facts have applied too.
-   */
+  /** Answers once every earlier write, delete and redefinition has applied to the shard. */
   void scanFacts(
       ScanFactsRequest request, Consumer<ScanFactsResponse> onResponse, Runnable onLeaderStop) {
-    LongArrayList page = new LongArrayList();
-    long pageEnd = leader.store.getTable().collectPage(request.getCursor(), Pages.PAGE_SIZE, page);
-    boolean mustWait = false;
-    for (int index = 0; index < page.size(); index++) {
-      long hash = page.getLong(index);
-      mustWait |= leader.definitions.absorbRootRow(hash) != 0 && leader.log.isPending(hash);
-    }
-    Runnable respond = () -> onResponse.accept(describePage(request, page, pageEnd));
-    if (mustWait) {
-      leader.log.afterApplied(respond, onLeaderStop);
-    } else {
-      respond.run();
+    waitingScans.add(
+        new WaitingScan(
+            leader.evidence.getRevision(),
+            () -> onResponse.accept(describePage(request)),
+            onLeaderStop));
+    resumeScans();
+  }
+
+  /** Call on each tick and revision. */
+  void resumeScans() {
+    while (!waitingScans.isEmpty()
+        && leader.finder.hasPassedRootRows(waitingScans.element().revision())) {
+      WaitingScan scan = waitingScans.remove();
+      leader.log.afterApplied(scan.onApplied(), scan.onLeaderStop());
     }
   }
 
-  private ScanFactsResponse describePage(
-      ScanFactsRequest request, LongArrayList page, long pageEnd) {
+  void stop() {
+    waitingScans.forEach(scan -> scan.onLeaderStop().run());
+  }
+
+  private ScanFactsResponse describePage(ScanFactsRequest request) {
+    LongArrayList page = new LongArrayList();
+    long pageEnd = leader.store.getTable().collectPage(request.getCursor(), Pages.PAGE_SIZE, page);
     ScanFactsResponse.Builder response = ScanFactsResponse.newBuilder();
     long nextCursor = Pages.visitPage(page, pageEnd, hash -> addFact(hash, request, response));
     return response.setNextCursor(nextCursor).build();

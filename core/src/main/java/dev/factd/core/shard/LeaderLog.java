@@ -89,6 +89,14 @@ final class LeaderLog {
     return pendingWrites.size();
   }
 
+  long countPendingWithoutTask() {
+    return pendingWrites
+        .keySet()
+        .longStream()
+        .filter(hash -> leader.tasks.get(hash) == null)
+        .count();
+  }
+
   boolean isFull() {
     return bytesInFlight + entry.getLength() >= MAX_BYTES_IN_FLIGHT;
   }

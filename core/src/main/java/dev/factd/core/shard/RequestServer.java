@@ -16,13 +16,11 @@ final class RequestServer {
   private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
 
   private final ShardLeader leader;
-  private final FactInspector inspector;
   private final CallHistory calls;
   private final SubscriptionRequests subscriptions;
 
   RequestServer(ShardLeader leader) {
     this.leader = leader;
-    inspector = new FactInspector(leader);
     calls = new CallHistory(leader);
     subscriptions = new SubscriptionRequests(leader);
   }
@@ -59,18 +57,13 @@ final class RequestServer {
       case FUNCTION_QUERY ->
           replier.accept(leader.definitions.checkFunctions(request.getFunctionQuery()));
       case EXPLAIN ->
-          inspector.explain(
+          leader.inspector.explain(
               request.getExplain().getKey(),
               response -> replier.accept(createExplainReply(response)),
               refuse);
       case SCAN ->
-          leader.log.afterApplied(
-              () ->
-                  inspector.scanFacts(
-                      request.getScan(),
-                      response -> replier.accept(reply.setScan(response)),
-                      refuse),
-              refuse);
+          leader.inspector.scanFacts(
+              request.getScan(), response -> replier.accept(reply.setScan(response)), refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
       case REQUEST_NOT_SET -> refuse.run();

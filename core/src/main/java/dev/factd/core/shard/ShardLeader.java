@@ -66,6 +66,7 @@ public final class ShardLeader {
   final Committer commits;
   final LeaderLookups lookups;
   final NoticeDelivery delivery;
+  final FactInspector inspector;
   final RequestServer requests;
   private final ResultQueue results;
   private final Sweeper sweeper;
@@ -97,6 +98,7 @@ public final class ShardLeader {
     commits = new Committer(this);
     lookups = new LeaderLookups(this);
     delivery = new NoticeDelivery(this);
+    inspector = new FactInspector(this);
     requests = new RequestServer(this);
     results = new ResultQueue(this);
     sweeper = new Sweeper(this);
@@ -121,6 +123,7 @@ public final class ShardLeader {
     log.stop();
     results.stop();
     lookups.stop();
+    inspector.stop();
     leases.copyAll().forEach(lease -> reads.abortRead(lease, Outcome.OUTCOME_NOT_LEADER));
     store.getSegments().clearPending();
   }
@@ -171,6 +174,7 @@ public final class ShardLeader {
     inputs.tick(now);
     watchers.tick(now);
     lookups.tick(now);
+    inspector.resumeScans();
     delivery.tick(now);
     sweeper.tick(now);
     scheduler.tick();
@@ -195,6 +199,7 @@ public final class ShardLeader {
   public void onRevision(long revision, long[] changedHashes) {
     finder.onRevision(revision, changedHashes);
     watchers.onRevision();
+    inspector.resumeScans();
   }
 
   public void onEvidenceReset() {
@@ -291,7 +296,7 @@ public final class ShardLeader {
   LeaderStatus getStatus() {
     LeaderStatus.Builder status =
         LeaderStatus.newBuilder()
-            .setStaleCount((long) tasks.getAll().size() + log.getPendingCount())
+            .setStaleCount(tasks.getAll().size() + log.countPendingWithoutTask())
             .setIsScanning(finder.isScanning())
             .setScannedRevision(finder.getProcessedRevision())
             .setLeaseCount(leases.getCount())

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,11 @@ final class StaleFinder {
     Job(long revision, long[] changedHashes) {
       this.revision = revision;
       this.changedHashes = changedHashes;
+    }
+
+    boolean hasUnstartedFactChange() {
+      return Arrays.stream(changedHashes, nextChange, changedHashes.length)
+          .anyMatch(hash -> KeyHash.getKind(hash) == KeyHash.FACT);
     }
   }
 
@@ -71,6 +77,15 @@ final class StaleFinder {
   /** Unless {@link #isScanning}, every fact that is stale at this revision has a task. */
   long getProcessedRevision() {
     return jobs.stream().mapToLong(job -> job.revision - 1).min().orElse(receivedRevision);
+  }
+
+  /**
+   * Whether {@link Definitions} has received each delete and redefinition up to {@code revision}.
+   */
+  boolean hasPassedRootRows(long revision) {
+    return scanPhase != ScanPhase.ROOT_ROWS
+        && receivedRevision >= revision
+        && jobs.stream().noneMatch(job -> job.revision <= revision && job.hasUnstartedFactChange());
   }
 
   /** Rebuilds the index, and checks every fact at or after the table's present revision. */

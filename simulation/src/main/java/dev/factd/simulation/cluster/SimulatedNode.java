@@ -158,6 +158,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
   }
 
   @Override
+  public int getShardCount() {
+    return cluster.getSettings().shardCount();
+  }
+
+  @Override
   public SimulatedProcess getProcess() {
     return process;
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,9 @@ public final class History {
       long endNanos,
       LookupResult result) {}
 
+  /** A scan of facts whose one page covered its whole shard. */
+  record Scan(Predicate<String> isOmitted, long startNanos, long endNanos) {}
+
   record LeaseId(int shard, FencingToken token) {}
 
   /** A lease and the fate of its commit. */
@@ -113,6 +117,7 @@ public final class History {
   final List<EvidenceRead> evidenceReads = new ArrayList<>();
   final List<FactValue> factValues = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
+  final List<Scan> scans = new ArrayList<>();
   final List<ExplainResponse> explanations = new ArrayList<>();
   final Map<LeaseId, Grant> grants = new LinkedHashMap<>();
   final Map<String, LeaseId> newestLeaseIds = new HashMap<>();

@@ -74,6 +74,7 @@ public final class HistoryChecker {
     HistoryChecker checker = new HistoryChecker(history, catalog);
     history.getAllNotices().forEach(checker::addCommit);
     history.lookups.forEach(checker::checkLookup);
+    history.scans.forEach(checker::checkScan);
     history.factValues.forEach(checker::checkValue);
     history.grants.values().forEach(checker::checkWorkerCommit);
     history.explanations.forEach(checker::checkExplanation);
@@ -161,6 +162,14 @@ public final class HistoryChecker {
         P3_NO_LATE_COMMIT.check(
             newer.mayBeCurrentAt(knownRevision), () -> newer + " appeared after " + lookup);
       }
+    }
+  }
+
+  private void checkScan(History.Scan scan) {
+    for (String key : catalog.getFactKeys()) {
+      STATUS_IS_JUSTIFIED.check(
+          !scan.isOmitted().test(key) || !log.mustExist(key, scan.startNanos(), scan.endNanos()),
+          () -> "the scan that began at " + scan.startNanos() + " ns omitted " + key);
     }
   }
 

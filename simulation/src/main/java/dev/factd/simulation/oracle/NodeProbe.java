@@ -6,6 +6,8 @@ import dev.factd.simulation.runtime.SimulatedProcess;
 public interface NodeProbe {
   int getNodeId();
 
+  int getShardCount();
+
   SimulatedProcess getProcess();
 
   /** Returns whether the node has had no round trip to a root majority since a scheduler time. */

@@ -6,6 +6,7 @@ import static dev.factd.simulation.runtime.Invariant.P5_MINORITY_REFUSES;
 import static dev.factd.simulation.runtime.Invariant.P6_RECOVERING_NODE_REFUSES;
 import static dev.factd.simulation.runtime.Invariant.REQUEST_IS_ANSWERED;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
@@ -36,6 +37,7 @@ import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.Slots;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
@@ -52,11 +54,14 @@ import dev.factd.simulation.oracle.History.KnownVersions;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Records the calls to one node, and checks the invariants that need no recomputation. */
 public final class RecordingNode implements NodeApi {
@@ -213,15 +218,26 @@ public final class RecordingNode implements NodeApi {
   public CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request) {
     Instant start = history.getInstant();
     return observeCall(
-        request,
-        node.scanFacts(request),
-        response -> {
-          for (ScannedFact fact : response.getFactsList()) {
-            String key = fact.getDefinition().getKey();
-            recordLookup(key, start, KnownVersions.NONE, fact.getResult());
-            recordValue(key, fact.getResult());
-          }
-        });
+        request, node.scanFacts(request), response -> recordScan(request, start, response));
+  }
+
+  private void recordScan(ScanFactsRequest request, Instant start, ScanFactsResponse response) {
+    Set<String> listedKeys = new HashSet<>();
+    for (ScannedFact fact : response.getFactsList()) {
+      String key = fact.getDefinition().getKey();
+      listedKeys.add(key);
+      recordLookup(key, start, KnownVersions.NONE, fact.getResult());
+      recordValue(key, fact.getResult());
+    }
+    if (request.getCursor() == 0 && response.getNextCursor() == 0) {
+      int shardCount = probe.getShardCount();
+      Predicate<String> isOmitted =
+          key ->
+              !listedKeys.contains(key)
+                  && key.startsWith(request.getPrefix())
+                  && Slots.getShard(key.getBytes(UTF_8), shardCount) == request.getShard();
+      history.scans.add(new History.Scan(isOmitted, start.timeNanos(), scheduler.getTimeNanos()));
+    }
   }
 
   @Override

@@ -45,8 +45,7 @@ class LeaderQueueLimitsTest {
               .toList();
       context.runFor(200);
 
-      // A pending fact counts twice: as a task, and as a write.
-      assertThat(getLeaderStatus(context).getStaleCount()).isEqualTo(2 * 8 * 64);
+      assertThat(getLeaderStatus(context).getStaleCount()).isEqualTo(8 * 64);
       context.healNetwork();
       assertThat(defines).allMatch(define -> context.waitFor(define).getCreatedCount() == 64);
     }
