@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter that does not reply may hold a forgotten vote or acknowledgement, and complete a
  * majority with it later. So those that reply <i>fence</i> it: they refuse its requests until it
- * reports its state, and end its term if it is then a leader or a candidate.
+ * reports its state, and end its term if it is then a leader or a candidate. They also fence a
+ * removed voter that a lagging log still names.
  *
  * <p>Voters must change through a joint configuration. Otherwise a majority of the new voters could
  * commit a change that no reply to a survey of the old ones reveals.
@@ -190,32 +191,40 @@ public final class Rejoin {
 
   /** Describes what a replica that has not caught up waits for. */
   public String describeWait() {
-    if (isFoundingBlocked()) {
-      return listSilentLearners().isEmpty()
-          ? "every voter has an empty disk, but another node has data; see the survivors option"
-          : "most voters have an empty disk; waiting for nodes "
-              + listSilentLearners()
-              + " to confirm that the cluster is new or has the same voters";
+    if (!listAwaitedLearners().isEmpty()) {
+      return "most voters have an empty disk; waiting for nodes "
+          + listAwaitedLearners()
+          + " to confirm that the cluster is new or has the same voters";
+    }
+    if (!listAwaitedTargets().isEmpty()) {
+      return "most voters have restarted during a move; waiting for the log positions of nodes "
+          + listAwaitedTargets()
+          + ", which may have become voters";
+    }
+    if (hasEveryVoterLostItsLog()) {
+      return "every voter has an empty disk, but another node has data; see the survivors option";
     }
     if (floor == null) {
       return "waiting for the log positions of nodes "
-          + survey.listSilentVoters(getMembership())
+          + survey.listSilentNodes(getMembership().listAllVoters())
           + ", because this disk may be out of date";
     }
     LogPosition target = getCatchUpTarget();
     return target == null ? "waiting for a leader" : "catching up to log index " + target.index();
   }
 
-  /** Returns the replica's state, or that of {@code knownMembers} if its log is older. */
+  /**
+   * Returns the replica's state, with the log of {@code knownMembers} if its own is older. The term
+   * is at least theirs, so a log that survivors continue is newer than {@code knownMembers}.
+   */
   private ReplicaState readKnownState() {
     ReplicaState state = host.readState();
-    return state.lastEntry().isAtLeast(getKnownPosition())
-        ? state
-        : new ReplicaState(
-            Math.max(state.term(), knownMembers.position().term()),
-            state.isLeaderOrCandidate(),
-            knownMembers.position(),
-            new Membership(knownMembers.members(), List.of()));
+    boolean isLogOlder = !state.lastEntry().isAtLeast(getKnownPosition());
+    return new ReplicaState(
+        Math.max(state.term(), knownMembers.position().term()),
+        state.isLeaderOrCandidate(),
+        isLogOlder ? knownMembers.position() : state.lastEntry(),
+        isLogOlder ? new Membership(knownMembers.members(), List.of()) : state.membership());
   }
 
   /** Survivors must go on with the best log that they have, even if it lacks committed entries. */
@@ -235,7 +244,7 @@ public final class Rejoin {
   }
 
   private void handleSurveyTimeout() {
-    Set<Integer> silentVoters = survey.listSilentVoters(getMembership());
+    Set<Integer> silentVoters = survey.listSilentNodes(getMembership().listAllVoters());
     if (floor == null && survey.isSufficient(getMembership(), silentVoters)) {
       startSurvey(null, silentVoters);
     } else if (!survey.getQuery().nodesToFence().isEmpty()) {
@@ -266,10 +275,17 @@ public final class Rejoin {
         || (floor != null && !survey.isSufficient(floor.membership(), nodesToFence))) {
       return;
     }
-    if (isFoundingBlocked()) {
-      if (contacts.addAll(listSilentLearners())) {
+    Set<Integer> awaitedNodes = new TreeSet<>(listAwaitedLearners());
+    awaitedNodes.addAll(listAwaitedTargets());
+    Set<Integer> requiredFences = new TreeSet<>(nodesToFence);
+    if (!awaitedNodes.isEmpty() || hasEveryVoterLostItsLog()) {
+      if (contacts.addAll(awaitedNodes)) {
         sendSurveyQueries();
       }
+    } else if (mustConsiderNonVoters()
+        && requiredFences.addAll(survey.listOutgoingVoters(getMembership()))) {
+      startSurvey(null, requiredFences);
+      sendSurveyQueries();
     } else if (previousSurvey != null) {
       setFloor(previousSurvey, survey);
       // Surveys go on until the log reaches the floor: its only holder may lose its disk.
@@ -283,33 +299,49 @@ public final class Rejoin {
     }
   }
 
-  /**
-   * If most voters have empty disks, the learners must reply too: they may have become the voters
-   * since. Voters that are all empty would start a new log, and may only if every learner is empty
-   * too. Otherwise the group exists, and its learners would go on serving the old state.
-   */
-  private boolean isFoundingBlocked() {
-    if (floor != null || !survivors.isEmpty() || !host.readState().isEmpty()) {
-      return false;
-    }
-    Set<Integer> voters = getMembership().listAllVoters();
-    long emptyCount =
-        voters.stream().filter(id -> id == nodeId || survey.hasReplyFromEmptyDisk(id)).count();
-    return listSilentLearners().isEmpty()
-        ? emptyCount == voters.size() && !newestState.lastEntry().equals(LogPosition.EMPTY)
-        : emptyCount > voters.size() / 2;
+  /** Only the first floor depends on nodes other than the voters, and not that of survivors. */
+  private boolean mustConsiderNonVoters() {
+    return floor == null && survivors.isEmpty();
   }
 
-  private List<Integer> listSilentLearners() {
-    return getMembership().members().learners().stream()
-        .filter(learner -> learner != nodeId && !survey.getReplies().containsKey(learner))
-        .toList();
+  /** If most voters have empty disks, the learners must reply: they may be the voters by now. */
+  private Set<Integer> listAwaitedLearners() {
+    return mustConsiderNonVoters()
+            && countEmptyVoters() > getMembership().listAllVoters().size() / 2
+        ? survey.listSilentNodes(getMembership().members().learners())
+        : Set.of();
+  }
+
+  /**
+   * If most voters are not restored, they may all have forgotten the change to the target voters,
+   * so those must reply too. A group of one trusts its disk.
+   */
+  private Set<Integer> listAwaitedTargets() {
+    List<Integer> voters = getMembership().members().voters();
+    return mustConsiderNonVoters()
+            && knownMembers.members().voters().size() > 1
+            && survey.countWithSelf(voters, reply -> !reply.isRestored()) > voters.size() / 2
+        ? survey.listSilentNodes(knownMembers.targetVoters())
+        : Set.of();
+  }
+
+  /** Such voters would start a new log, while the learners go on serving the old state. */
+  private boolean hasEveryVoterLostItsLog() {
+    return mustConsiderNonVoters()
+        && countEmptyVoters() == getMembership().listAllVoters().size()
+        && !newestState.lastEntry().equals(LogPosition.EMPTY);
+  }
+
+  /** Returns the number of voters with an empty disk, or 0 unless this replica's is empty. */
+  private long countEmptyVoters() {
+    return host.readState().isEmpty()
+        ? survey.countWithSelf(getMembership().listAllVoters(), reply -> reply.state().isEmpty())
+        : 0;
   }
 
   private void setFloor(Survey... surveys) {
     Membership membership = getMembership();
-    // A log that survivors continue in a later term is then newer than knownMembers.
-    long term = Math.max(host.readState().term(), knownMembers.position().term());
+    long term = readKnownState().term();
     LogPosition position = getKnownPosition();
     for (Survey completedSurvey : surveys) {
       // Only voters count: a learner may hold entries that no possible leader has.

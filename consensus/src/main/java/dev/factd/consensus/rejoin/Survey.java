@@ -1,10 +1,12 @@
 package dev.factd.consensus.rejoin;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** One pass of position queries by a restarted replica, and the test for enough replies. */
 final class Survey {
@@ -25,17 +27,38 @@ final class Survey {
     return replies;
   }
 
-  /** Returns the other voters that have not replied. */
-  Set<Integer> listSilentVoters(Membership membership) {
-    Set<Integer> silentVoters = new TreeSet<>(membership.listAllVoters());
-    silentVoters.remove(nodeId);
-    silentVoters.removeAll(replies.keySet());
-    return silentVoters;
+  /** Returns the other nodes among {@code nodeIds} that have not replied. */
+  Set<Integer> listSilentNodes(Collection<Integer> nodeIds) {
+    Set<Integer> silentNodes = new TreeSet<>(nodeIds);
+    silentNodes.remove(nodeId);
+    silentNodes.removeAll(replies.keySet());
+    return silentNodes;
   }
 
-  boolean hasReplyFromEmptyDisk(int senderId) {
-    PositionReply reply = replies.get(senderId);
-    return reply != null && reply.state().isEmpty();
+  /** Counts the nodes of {@code nodeIds} that are this replica or sent a matching reply. */
+  long countWithSelf(Collection<Integer> nodeIds, Predicate<PositionReply> replyFilter) {
+    return nodeIds.stream()
+        .filter(
+            id -> id == nodeId || (replies.containsKey(id) && replyFilter.test(replies.get(id))))
+        .count();
+  }
+
+  /**
+   * Returns the other nodes that {@code newest} has removed, but not the log of each restored
+   * voter.
+   */
+  Set<Integer> listOutgoingVoters(Membership newest) {
+    Set<Integer> voters = newest.listAllVoters();
+    Set<Integer> outgoingVoters = new TreeSet<>();
+    replies.forEach(
+        (senderId, reply) -> {
+          if (voters.contains(senderId) && reply.isRestored()) {
+            outgoingVoters.addAll(reply.state().membership().listAllVoters());
+          }
+        });
+    outgoingVoters.removeAll(voters);
+    outgoingVoters.remove(nodeId);
+    return outgoingVoters;
   }
 
   boolean hasRestoredReply(int senderId) {
@@ -50,8 +73,7 @@ final class Survey {
   }
 
   private boolean isSufficientForVoters(List<Integer> voters, Set<Integer> fencedNodes) {
-    List<Integer> silentVoters =
-        voters.stream().filter(voter -> voter != nodeId && !replies.containsKey(voter)).toList();
+    Set<Integer> silentVoters = listSilentNodes(voters);
     if (silentVoters.isEmpty()) {
       return true;
     }

@@ -41,11 +41,48 @@ class ReopenedReplicaTest {
   }
 
   @Test
+  void restartedMajorityWaitsForTheTargetOfAMove() {
+    CommittedMembers moving =
+        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters());
+    openReplica(0, 4, OLD_MEMBERS, moving, Set.of());
+    openReplica(1, 0, OLD_MEMBERS, moving, Set.of());
+
+    assertThatOnlyNewVoterIsElectable(OLD_MEMBERS);
+  }
+
+  @Test
+  void groupOfOneDoesNotWaitForTheTargetOfAMove() {
+    Members single = new Members(List.of(0), List.of());
+    CommittedMembers moving = new CommittedMembers(single, LogPosition.EMPTY, List.of(3));
+    ScriptedHost host = openReplica(0, 4, single, moving, Set.of());
+
+    runSurveysAmong(Set.of(0));
+
+    assertThat(host.rejoin.isRestored()).isTrue();
+  }
+
+  @Test
   void emptyMajorityWaitsForTheLearners() {
     openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
     openReplica(1, 0, OLD_MEMBERS, FOUNDING, Set.of());
 
     assertThatOnlyNewVoterIsElectable(OLD_WITH_LEARNER);
+  }
+
+  /** Node 1 may hold a vote that node 0 has forgotten, and node 2 still takes it as a voter. */
+  @Test
+  void surveyFencesAVoterThatOnlyALaggingLogNames() {
+    openReplica(0, 4, OLD_MEMBERS, MOVED, Set.of());
+    openReplica(1, 9, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(2, 9, OLD_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+
+    runSurveysAmong(Set.of(0, 2, 3));
+    assertThat(hosts.get(0).mayVoteFor(3)).isTrue();
+    assertThat(hosts.get(2).mayVoteFor(1)).isFalse();
+
+    runSurveysAmong(Set.of(1, 2));
+    assertThat(hosts.get(2).mayVoteFor(1)).isTrue();
   }
 
   @Test

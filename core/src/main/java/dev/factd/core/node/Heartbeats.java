@@ -4,7 +4,9 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.RootLogReport;
 import dev.factd.protocol.NodeInfo;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's heartbeats, and records those of all nodes. Runs on the node loop. */
@@ -51,11 +53,15 @@ final class Heartbeats {
     }
     member.directory.recordHeartbeat(senderId, heartbeat);
     failureDetector.recordHeartbeat(senderId);
+    member.controller.recordHeartbeat(senderId, heartbeat);
     member.root.learnStableRevision(heartbeat.getStableRevision());
   }
 
-  private static Heartbeat.Builder createHeartbeat() {
-    return Heartbeat.newBuilder().setSkipsReservedIndexes(true);
+  private Heartbeat.Builder createHeartbeat() {
+    List<Integer> voters = member.root.isCaughtUp() ? member.root.getMembers().voters() : List.of();
+    return Heartbeat.newBuilder()
+        .setSkipsReservedIndexes(true)
+        .setRootLog(RootLogReport.newBuilder().addAllVoters(voters));
   }
 
   private static void addLeadership(

@@ -10,10 +10,12 @@ import dev.factd.core.placement.NodeHealth;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.ChangeMembershipRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,7 @@ final class LayoutController {
   private final RootReplica root;
   private final LeaderDirectory directory;
   private final FailureDetector failureDetector;
+  private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
 
   // These belong to one term.
   private long term;
@@ -43,6 +46,10 @@ final class LayoutController {
     this.root = root;
     this.directory = directory;
     this.failureDetector = failureDetector;
+  }
+
+  void recordHeartbeat(int senderId, Heartbeat heartbeat) {
+    lastHeartbeats.put(senderId, heartbeat);
   }
 
   /** Drops a request that cannot be logged now: its origin validates it and sends it again. */
@@ -142,6 +149,15 @@ final class LayoutController {
                 leadership.getReachedPosition()));
       }
     }
-    return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), reports);
+    Set<Integer> laggingVoters = new HashSet<>(members.voters());
+    laggingVoters.removeIf(voter -> hasReportedVoters(voter, members.voters()));
+    return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), laggingVoters, reports);
+  }
+
+  /** A node of 0.2.0 reports no voters, and must not block their changes. */
+  private boolean hasReportedVoters(int nodeId, List<Integer> voters) {
+    Heartbeat heartbeat = lastHeartbeats.get(nodeId);
+    return heartbeat != null
+        && (!heartbeat.hasRootLog() || heartbeat.getRootLog().getVotersList().equals(voters));
   }
 }

@@ -12,11 +12,13 @@ import java.util.function.IntFunction;
  * The input of {@link LayoutPlanner}, besides the layout.
  *
  * @param rootVoters the committed voters of the root group's log
+ * @param laggingRootVoters those whose own replica is not known to have {@code rootVoters}
  * @param shardReports by shard; a shard without a known leader has none
  */
 public record ClusterObservation(
     Map<Integer, NodeHealth> nodeHealth,
     Set<Integer> rootVoters,
+    Set<Integer> laggingRootVoters,
     Map<Integer, ShardReport> shardReports) {
 
   /**
@@ -40,7 +42,8 @@ public record ClusterObservation(
           shard,
           new ShardReport(voters, layout.getGeneration(), EntryPosition.getDefaultInstance()));
     }
-    return new ClusterObservation(nodeHealth, Set.copyOf(layout.getVotersList()), reports);
+    return new ClusterObservation(
+        nodeHealth, Set.copyOf(layout.getVotersList()), Set.of(), reports);
   }
 
   NodeHealth getHealth(int nodeId) {

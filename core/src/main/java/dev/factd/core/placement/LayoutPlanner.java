@@ -19,7 +19,7 @@ public final class LayoutPlanner {
     ClusterLayout.Builder next =
         layout.toBuilder()
             .clearVoters()
-            .addAllVoters(VoterPlanner.planVoters(layout, observation.rootVoters(), pool))
+            .addAllVoters(VoterPlanner.planVoters(layout, observation, pool))
             .clearShards()
             .addAllShards(new ShardPlanner(layout, observation, pool).planPlacements());
     List<Integer> drainedIds =

@@ -26,12 +26,13 @@ public final class Layouts {
         layout.getVotersList(), subtract(listNodeIds(layout), layout.getVotersList()));
   }
 
-  /** Returns the members of a shard when its last move ended. */
+  /** Returns the members of a shard when its last move ended, and the target of the next. */
   public static CommittedMembers getShardMembers(Placement placement) {
     EntryPosition position = placement.getReplicasPosition();
     return new CommittedMembers(
         new Members(placement.getReplicasList(), List.of()),
-        new LogPosition(position.getTerm(), position.getIndex()));
+        new LogPosition(position.getTerm(), position.getIndex()),
+        placement.getTargetList());
   }
 
   /** Returns whether the node was a member once, and can never be one again. */

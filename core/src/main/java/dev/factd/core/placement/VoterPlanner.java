@@ -13,7 +13,9 @@ final class VoterPlanner {
   private VoterPlanner() {}
 
   /** Returns the current voters, or a list that differs from them by one node. */
-  static List<Integer> planVoters(ClusterLayout layout, Set<Integer> logVoters, NodePool pool) {
+  static List<Integer> planVoters(
+      ClusterLayout layout, ClusterObservation observation, NodePool pool) {
+    Set<Integer> logVoters = observation.rootVoters();
     List<Integer> voters = layout.getVotersList();
     List<Integer> next;
     if (!logVoters.equals(Set.copyOf(voters))) {
@@ -26,6 +28,12 @@ final class VoterPlanner {
               .orElse(voters);
     } else if (voters.size() > layout.getReplicaCount()) {
       next = removeWorstVoter(voters, pool);
+      // A voter that lacks the addition would revive the old voters, together with the wiped disk
+      // of the removed one and one lost disk.
+      if (next.stream()
+          .anyMatch(id -> observation.laggingRootVoters().contains(id) && !pool.isEvicted(id))) {
+        return voters;
+      }
     } else {
       next = findAddition(layout, pool).map(id -> Layouts.append(voters, id)).orElse(voters);
     }

@@ -92,8 +92,21 @@ class LayoutPlannerTest {
     ClusterLayout layout = planStep(removeNode(createLayout(4, 1), 2), Map.of()).orElseThrow();
     assertThat(layout.getVotersList()).containsExactly(0, 1, 2, 3);
     ClusterObservation observation =
-        new ClusterObservation(observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Map.of());
+        new ClusterObservation(
+            observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Set.of(), Map.of());
     assertThat(LayoutPlanner.planNextLayout(layout, observation)).isEmpty();
+  }
+
+  @Test
+  void voterIsRemovedOnlyOnceTheRemainingOnesHaveTheAddition() {
+    ClusterLayout layout = planStep(removeNode(createLayout(4, 1), 2), Map.of()).orElseThrow();
+    Map<Integer, NodeHealth> health = observe(layout, Map.of()).nodeHealth();
+    for (int laggingId = 0; laggingId < 4; laggingId++) {
+      ClusterObservation observation =
+          new ClusterObservation(health, Set.of(0, 1, 2, 3), Set.of(laggingId), Map.of());
+      assertThat(LayoutPlanner.planNextLayout(layout, observation).orElse(layout).getVotersList())
+          .isEqualTo(laggingId == 2 ? List.of(0, 1, 3) : List.of(0, 1, 2, 3));
+    }
   }
 
   @Test
@@ -177,6 +190,7 @@ class LayoutPlannerTest {
             new ClusterObservation(
                 converged.nodeHealth(),
                 converged.rootVoters(),
+                Set.of(),
                 Map.of(0, new ShardReport(voters, generation, POSITION))))
         .orElse(layout);
   }

@@ -25,6 +25,7 @@ public record ClusterSettings(
     int shardLoopCount,
     long outboxQuotaBytes,
     long sweepIntervalMillis,
+    long deadNodeTimeoutMillis,
     double maxClockDrift,
     List<BarrierMode> barrierModes,
     RaftSettings raft) {
@@ -45,6 +46,8 @@ public record ClusterSettings(
         scheduler.getRandom().nextInt(shardCount) + 1,
         scheduler.drawElement(List.of(300L, 2_000L, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES)),
         scheduler.drawElement(List.of(100L, 500L, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)),
+        // With spare nodes, the timeout is so short that faults move replicas too.
+        hasSpareNodes ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
         scheduler.drawElement(List.of(0.0, 0.01, driftLimit)),
         barrierModes,
         RaftSettings.drawSettings(scheduler));
@@ -58,7 +61,6 @@ public record ClusterSettings(
         .build();
   }
 
-  /** With spare nodes, the dead node timeout is so short that faults move replicas too. */
   NodeConfig createNodeConfig(int nodeId, BarrierMode barrierMode) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
@@ -72,7 +74,7 @@ public record ClusterSettings(
         outboxQuotaBytes,
         Long.MAX_VALUE,
         sweepIntervalMillis,
-        spareNodeCount > 0 ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+        deadNodeTimeoutMillis,
         Set.of(),
         barrierMode);
   }

@@ -32,9 +32,7 @@ final class Election {
   }
 
   void campaign() {
-    if (replica.isLeader()
-        || !replica.rejoin.isRestored()
-        || !log.getLastMembership().listAllVoters().contains(nodeId)) {
+    if (replica.isLeader() || !replica.rejoin.isRestored() || !replica.isVoter()) {
       return;
     }
     long term = log.term + 1;
@@ -54,15 +52,15 @@ final class Election {
   }
 
   private void handleVoteRequest(int candidateId, long term, LogPosition lastPosition) {
+    boolean isLogSufficient = lastPosition.isAtLeast(findRequiredPosition());
     if (!replica.rejoin.mayVote(candidateId, term, lastPosition)
-        || (!log.getLastMembership().listAllVoters().contains(candidateId)
-            && !lastPosition.isAtLeast(log.getLastPosition()))) {
+        || (!log.getLastMembership().listAllVoters().contains(candidateId) && !isLogSufficient)) {
       return;
     }
     replica.adoptTerm(term);
     if (term == log.term
         && (log.votedFor == RaftLog.NO_VOTE || log.votedFor == candidateId)
-        && lastPosition.isAtLeast(log.getLastPosition())) {
+        && isLogSufficient) {
       log.votedFor = candidateId;
       resetDeadline();
       replica.sendMessage(candidateId, peer -> peer.election.handleVote(nodeId, term));
@@ -70,6 +68,22 @@ final class Election {
       long currentTerm = log.term;
       replica.sendMessage(candidateId, peer -> peer.adoptTerm(currentTerm));
     }
+  }
+
+  /**
+   * Returns the position that a candidate's log must reach. For a removed voter, that is the joint
+   * entry before its removal: it is committed, and makes the candidate need the new voters too.
+   */
+  private LogPosition findRequiredPosition() {
+    if (!replica.isVoter()) {
+      for (long index = log.getLastIndex(); index >= log.getSnapshotIndex(); index--) {
+        if (log.getMembership(index).listAllVoters().contains(nodeId)
+            && (index == log.getSnapshotIndex() || log.getEntry(index).payload() == null)) {
+          return log.getPosition(index);
+        }
+      }
+    }
+    return log.getLastPosition();
   }
 
   private void handleVote(int voterId, long term) {

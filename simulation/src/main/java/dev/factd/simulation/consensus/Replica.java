@@ -7,6 +7,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.Rejoin;
@@ -86,6 +87,11 @@ public final class Replica implements ConsensusGroup {
     return role == Role.LEADER;
   }
 
+  /** Returns the last configuration in the log, committed or not. */
+  public Membership getMembership() {
+    return log.getLastMembership();
+  }
+
   public boolean hasCaughtUp() {
     return applier.hasCaughtUp();
   }
@@ -111,7 +117,8 @@ public final class Replica implements ConsensusGroup {
   public void append(long term, byte[] payload) {
     appendQueue.submitTask(
         () -> {
-          if (isLeader() && log.term == term) {
+          // A leader that is no voter steps down next. No survey would find its entries.
+          if (isLeader() && log.term == term && isVoter()) {
             replicator.appendEntry(
                 new RaftLog.Entry(term, ByteString.copyFrom(payload), log.getLastMembership()));
           }
@@ -201,6 +208,10 @@ public final class Replica implements ConsensusGroup {
       applier.reportLeaderStop();
     }
     role = Role.FOLLOWER;
+  }
+
+  boolean isVoter() {
+    return log.getLastMembership().listAllVoters().contains(nodeId);
   }
 
   long getCommitIndex() {

@@ -58,6 +58,7 @@ final class TestCluster implements AutoCloseable {
   static final int SHARD_LEADER = 2;
   static final String FUNCTION = "price";
   static final int LEASE_MILLIS = 10_000;
+  static final RaftSettings RAFT_SETTINGS = new RaftSettings(SECOND, 5 * SECOND, 40, false);
 
   final Scheduler scheduler;
   final SimulatedCluster cluster;
@@ -98,29 +99,33 @@ final class TestCluster implements AutoCloseable {
       long outboxQuotaBytes,
       long sweepIntervalMillis,
       BarrierMode barrierMode) {
+    this(
+        seed,
+        new ClusterSettings(
+            3,
+            0,
+            3,
+            shardCount,
+            shardCount,
+            outboxQuotaBytes,
+            sweepIntervalMillis,
+            NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+            0,
+            List.of(barrierMode),
+            RAFT_SETTINGS));
+    electLeader(ROOT_GROUP, 0);
+    electLeader(SHARD_GROUP, SHARD_LEADER);
+  }
+
+  /** Starts any number of nodes, and leaves the choice of leaders to them. */
+  TestCluster(long seed, ClusterSettings settings) {
     scheduler =
         new Scheduler(seed, Scheduler.TraceLevel.valueOf(System.getProperty("trace", "NONE")));
-    RaftSettings raft = new RaftSettings(SECOND, 5 * SECOND, 40, false);
-    cluster =
-        new SimulatedCluster(
-            scheduler,
-            new ClusterSettings(
-                3,
-                0,
-                3,
-                shardCount,
-                shardCount,
-                outboxQuotaBytes,
-                sweepIntervalMillis,
-                0,
-                List.of(barrierMode),
-                raft));
+    cluster = new SimulatedCluster(scheduler, settings);
     network = cluster.getNetwork();
     transport = new ClientTransport(cluster);
     writer = new Writer(cluster, transport);
     startSubscriber("audit");
-    electLeader(ROOT_GROUP, 0);
-    electLeader(SHARD_GROUP, SHARD_LEADER);
   }
 
   /** Matches the messages to and from a node on the given channels, or on all if none is given. */

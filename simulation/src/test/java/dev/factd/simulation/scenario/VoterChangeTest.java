@@ -1,0 +1,156 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.BarrierMode;
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.ChangeMembershipRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.consensus.Replica;
+import dev.factd.simulation.consensus.SimulatedConsensus;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Faults during and after the replacement of a voter. */
+class VoterChangeTest {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "3, 0", "3, 1", "5, 0", "5, 1"})
+  void groupElectsALeaderIfOnlyTheOutgoingVoterHasItsRemoval(int replicaCount, int groupId) {
+    try (TestCluster context = startCluster(1, replicaCount)) {
+      Replica outgoing = context.getReplica(0, groupId);
+      replaceNode(context, 0);
+      Predicate<Replica> hasJointEntry =
+          replica ->
+              replica.getGroupId() == groupId
+                  && !replica.getMembership().members().voters().contains(0);
+      context.waitUntil(
+          () -> context.cluster.getConsensus().getReplicas().stream().anyMatch(hasJointEntry));
+      context.network.dropMessages(
+          (_, receiverId, channel) -> channel == groupId && receiverId != 0);
+      context.waitUntil(() -> hasJointEntry.test(outgoing));
+      dropGroupMessages(context, groupId, 20);
+      // It leads in the joint configuration, and nobody receives the entry that ends it.
+      outgoing.startElection();
+      context.waitUntil(() -> outgoing.getMembership().previousVoters().isEmpty());
+      assertThat(outgoing.isLeader()).isTrue();
+      for (int nodeId = 1; nodeId <= replicaCount / 2; nodeId++) {
+        context.cluster.crashNode(nodeId);
+      }
+      dropGroupMessages(context, groupId, 6_000);
+      assertThat(hasLeader(context, groupId)).isFalse();
+
+      context.runFor(20_000);
+
+      assertThat(hasLeader(context, groupId)).isTrue();
+      assertThat(context.cluster.getConsensus().getCommittedMembers(groupId).voters())
+          .hasSize(replicaCount)
+          .doesNotContain(0);
+    }
+  }
+
+  @SeededTest
+  void oldVotersThatForgotAMoveWaitForItsDestination(long seed) {
+    try (TestCluster context = startCluster(seed, 3)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      context.electLeader(SHARD_GROUP, 1);
+      Disk oldDisk = consensus.copyDisk(1);
+      context.network.dropMessages(matchNode(0, SHARD_GROUP));
+      context.defineQuote();
+      replaceNode(context, 2);
+      // The layout does not yet record the end of the move.
+      context.waitUntil(() -> !consensus.getCommittedMembers(SHARD_GROUP).voters().contains(2));
+
+      restartWithDisk(context, 1, oldDisk);
+      restartWithDisk(context, 2, new Disk());
+      dropGroupMessages(context, SHARD_GROUP, 20);
+      context.network.dropMessages(matchNode(3, SHARD_GROUP));
+      context.runFor(10_000);
+
+      assertThat(hasLeader(context, SHARD_GROUP)).isFalse();
+      assertThat(context.getReplica(1, SHARD_GROUP).describeRecovery()).contains("[3]");
+      context.healNetwork();
+      assertThat(context.explainFact("quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+    }
+  }
+
+  /** The removed node starts as a founder again, beside a lagging voter and an empty one. */
+  @SeededTest
+  void wipedNodeThatWasReportedRemovedCannotReviveTheOldVoters(long seed) {
+    try (TestCluster context = startCluster(seed, 3)) {
+      BooleanSupplier isRemoved =
+          () -> context.cluster.getConsensus().getSavedLayout(3).getRemovedNodesList().contains(2);
+      context.network.dropMessages(matchNode(0));
+      WriteRequest write = context.createWrite(Writer.createPut("rate", 1));
+      long version = context.callWithRetries(api -> api.write(write)).getVersion();
+      replaceNode(context, 2);
+      context.runFor(30_000);
+      if (!isRemoved.getAsBoolean()) {
+        context.healNetwork();
+        context.waitUntil(isRemoved);
+      }
+
+      context.network.dropMessages(matchNode(3));
+      restartWithDisk(context, 1, new Disk());
+      restartWithDisk(context, 2, new Disk());
+      context.runFor(10_000);
+
+      assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
+      context.healNetwork();
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  /** Starts {@code replicaCount} nodes with one shard, and one spare node. */
+  private static TestCluster startCluster(long seed, int replicaCount) {
+    return new TestCluster(
+        seed,
+        new ClusterSettings(
+            replicaCount,
+            1,
+            replicaCount,
+            1,
+            1,
+            NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+            NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+            NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+            0,
+            List.of(BarrierMode.QUORUM),
+            TestCluster.RAFT_SETTINGS));
+  }
+
+  private static void replaceNode(TestCluster context, int nodeId) {
+    ChangeMembershipRequest request =
+        ChangeMembershipRequest.newBuilder()
+            .setRemove(nodeId)
+            .setAdd(ClusterSettings.createNodeInfo(context.cluster.getSettings().nodeCount()))
+            .build();
+    context.callWithRetries(api -> api.changeMembership(request));
+  }
+
+  private static void restartWithDisk(TestCluster context, int nodeId, Disk disk) {
+    context.cluster.crashNode(nodeId);
+    context.cluster.getConsensus().replaceDisk(nodeId, disk);
+    context.cluster.startNode(nodeId);
+  }
+
+  private static void dropGroupMessages(TestCluster context, int groupId, long durationMillis) {
+    context.network.dropMessages((_, _, channel) -> channel == groupId);
+    context.runFor(durationMillis);
+    context.healNetwork();
+  }
+
+  private static boolean hasLeader(TestCluster context, int groupId) {
+    return context.cluster.getConsensus().getReplicas().stream()
+        .anyMatch(replica -> replica.getGroupId() == groupId && replica.isLeader());
+  }
+}
