@@ -1,5 +1,6 @@
 package dev.factd.cli.cluster;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
@@ -63,7 +64,6 @@ final class StartCommand extends OutputCommand {
 
     try {
       directory.writeSettings(settings);
-      directory.writeEnvironment(createEnvironment(cluster, settings));
       for (LocalNode node : cluster.getNodes()) {
         directory.writePidFile(node);
       }
@@ -99,7 +99,7 @@ final class StartCommand extends OutputCommand {
                     ? "TLS and tokens are required."
                     : "No TLS or tokens: every local user has access. --secure requires them.",
                 directory.getEnvironmentFile()),
-        () -> Map.of("endpoints", endpoints, "environment", environment));
+        () -> ImmutableMap.of("endpoints", endpoints, "environment", environment));
     return ExitStatus.OK;
   }
 

@@ -4,7 +4,10 @@ import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -29,13 +32,11 @@ final class StopCommand extends OutputCommand {
                             + " holds no cluster. Give --directory."));
     List<ProcessHandle> nodes = directory.findRunningNodes(settings);
     nodes.forEach(ProcessHandle::destroy);
-    if (!waitForExit(settings)) {
-      directory.findRunningNodes(settings).forEach(ProcessHandle::destroyForcibly);
-      if (!waitForExit(settings)) {
-        throw new CommandException(
-            ExitStatus.FAILURE,
-            "Processes " + directory.findRunningNodes(settings) + " do not exit");
-      }
+    List<ProcessHandle> remaining = waitForExit(nodes);
+    remaining.forEach(ProcessHandle::destroyForcibly);
+    remaining = waitForExit(remaining);
+    if (!remaining.isEmpty()) {
+      throw new CommandException(ExitStatus.FAILURE, "Processes " + remaining + " do not exit");
     }
     printResult(
         "Stopped %s nodes. Their data stays in %s.".formatted(nodes.size(), directory.getPath()),
@@ -43,14 +44,28 @@ final class StopCommand extends OutputCommand {
     return ExitStatus.OK;
   }
 
-  private boolean waitForExit(ClusterSettings settings) throws IOException, InterruptedException {
+  /** Returns the processes that have not exited within {@link #EXIT_TIMEOUT}. */
+  private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes)
+      throws InterruptedException {
+    List<ProcessHandle> remaining = new ArrayList<>(processes);
     long deadlineNanos = System.nanoTime() + EXIT_TIMEOUT.toNanos();
-    while (!directory.findRunningNodes(settings).isEmpty()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
+    while (!remaining.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(50);
+      remaining.removeIf(process -> isZombie(process) || !process.isAlive());
     }
-    return true;
+    return remaining;
+  }
+
+  /**
+   * A container's first process may never reap a node, which {@code isAlive} then reports as
+   * running. The main thread is a zombie before the last thread has closed the sockets.
+   */
+  private static boolean isZombie(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+    } catch (IOException _) {
+      return false; // The process has been reaped, or the system has no /proc.
+    }
   }
 }
