@@ -27,6 +27,7 @@ class MainTest {
           lookup a --wait 5                       | not a duration with a unit
           get a --endpoints 127.0.0.1             | must be host:port
           get a --token-file absent.token         | absent.token: no such file
+          get a --timeout 0                       | --timeout must be from 1ms to 24h
           get a --token-file .                    | FACTD_TOKEN_FILE must name a file
           get \uFFFD                              | not valid text
           cluster start --nodes 100 --base-port 0 | must be from 1 to 99

@@ -31,7 +31,7 @@ public record ClientOptions(
   /** Exceeds the longest hold of a write, which is 16 s. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+  public static final Duration MAX_TIMEOUT = Duration.ofDays(1);
   private static final int DEFAULT_MAX_PENDING_COUNT = 1 << 18;
 
   public ClientOptions {

@@ -104,6 +104,11 @@ final class HttpApiTest {
             sendJson(200, "GET", "/v1/facts?prefix=quote&shard=" + explanation.get("shard"), "")
                 .get("facts"))
         .hasSize(1);
+    JsonNode shard = sendJson(200, "GET", "/v1/explain/unserved", "").get("shard");
+    assertThat(
+            sendJson(200, "GET", "/v1/facts?prefix=unserved&shard=" + shard, "")
+                .at("/facts/0/result"))
+        .hasToString("{\"status\":\"STALE\",\"version\":0}");
     sendJson(200, "DELETE", "/v1/facts/quote", "");
     sendJson(404, "GET", "/v1/facts/quote", "");
   }

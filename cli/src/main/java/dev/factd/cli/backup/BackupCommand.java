@@ -149,7 +149,7 @@ public final class BackupCommand {
           "\nA backup has no credentials or configuration. Add --security-directory and your other options.");
       Map<String, Object> object = toObject(result.backup());
       object.put("cluster_id", result.clusterId());
-      object.put("base_version", Long.toString(result.baseVersion()));
+      object.put("base_version", result.baseVersion());
       printResult(text.toString(), () -> object);
       return ExitStatus.OK;
     }
@@ -173,7 +173,7 @@ public final class BackupCommand {
   private static Map<String, Object> toObject(BackupSummary summary) {
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("creation_time", summary.creationTime().toString());
-    object.put("revision", Long.toString(summary.revision()));
+    object.put("revision", summary.revision());
     object.put("byte_count", summary.byteCount());
     object.put("shard_count", summary.shardCount());
     object.put("evidence_count", summary.evidenceCount());

@@ -9,7 +9,7 @@ public final class CommandException extends RuntimeException {
     this.exitStatus = exitStatus;
   }
 
-  public static CommandException invalidInput(String message) {
+  public static CommandException createInvalidInput(String message) {
     return new CommandException(ExitStatus.INVALID_INPUT, message);
   }
 

@@ -57,6 +57,10 @@ public final class ConnectionOptions {
   public ClientOptions toClientOptions() throws IOException {
     ClientOptions options = ClientOptions.of(endpoints);
     if (timeout != null) {
+      if (timeout.isZero() || timeout.compareTo(ClientOptions.MAX_TIMEOUT) > 0) {
+        throw CommandException.createInvalidInput(
+            "--timeout must be from 1ms to " + ClientOptions.MAX_TIMEOUT.toHours() + "h");
+      }
       options = options.withTimeout(timeout);
     }
     if (caFile != null) {
@@ -67,7 +71,7 @@ public final class ConnectionOptions {
       String token =
           Files.readString(checkNotDirectory("--token-file or FACTD_TOKEN_FILE", tokenFile));
       if (caFile == null) {
-        throw CommandException.invalidInput(
+        throw CommandException.createInvalidInput(
             "A token needs --ca-file or FACTD_CA_FILE: without TLS, it would be sent unencrypted");
       }
       options = options.withToken(token);
@@ -78,7 +82,7 @@ public final class ConnectionOptions {
   /** An empty variable is the path of the working directory. */
   private static Path checkNotDirectory(String optionName, Path path) {
     if (Files.isDirectory(path)) {
-      throw CommandException.invalidInput(
+      throw CommandException.createInvalidInput(
           "%s must name a file, got '%s'".formatted(optionName, path));
     }
     return path;

@@ -60,9 +60,9 @@ public final class ErrorReporter
     return switch (exception) {
       case CommandException e -> e;
       case FactdException e -> classifyClientFailure(e, message);
-      case IllegalArgumentException _ -> CommandException.invalidInput(message);
+      case IllegalArgumentException _ -> CommandException.createInvalidInput(message);
       case NoSuchFileException _ ->
-          CommandException.invalidInput(message + ": no such file or directory");
+          CommandException.createInvalidInput(message + ": no such file or directory");
       case FileAlreadyExistsException _ ->
           new CommandException(ExitStatus.FAILURE, message + ": a file with this name exists");
       case AccessDeniedException _ ->
@@ -74,7 +74,7 @@ public final class ErrorReporter
 
   private static CommandException classifyClientFailure(FactdException exception, String message) {
     return switch (exception.getCode()) {
-      case ERROR_CODE_INVALID_ARGUMENT -> CommandException.invalidInput(message);
+      case ERROR_CODE_INVALID_ARGUMENT -> CommandException.createInvalidInput(message);
       case ERROR_CODE_NOT_FOUND -> new CommandException(ExitStatus.NOT_FOUND, message);
       case ERROR_CODE_FAILED_PRECONDITION, ERROR_CODE_RESYNCHRONIZATION_REQUIRED ->
           new CommandException(ExitStatus.CONFLICT, message);

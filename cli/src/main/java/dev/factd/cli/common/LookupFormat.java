@@ -31,17 +31,7 @@ public final class LookupFormat {
   public static Map<String, Object> toJsonObject(String key, LookupResult result) {
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("key", key);
-    object.put("status", ProtoJson.formatEnum(result.getStatus().getValueDescriptor()));
-    object.put("version", result.getVersion());
-    if (result.getStatus() == FactStatus.FACT_STATUS_VALID) {
-      ProtoJson.putBytes(object, "value", result.getValue());
-    }
-    if (result.hasStaleValue()) {
-      ProtoJson.putBytes(object, "stale_value", result.getStaleValue());
-    }
-    if (!result.getMessage().isEmpty()) {
-      object.put("message", result.getMessage());
-    }
+    object.putAll(ProtoJson.toObject(result));
     return object;
   }
 }

@@ -1,5 +1,6 @@
 package dev.factd.cli.common;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,7 +51,7 @@ public abstract class WriteCommand extends ClientCommand {
             ? "overwritten by a later write"
             : "version " + response.getVersion(),
         () ->
-            Map.of(
+            ImmutableMap.of(
                 "revision",
                 response.getRevision(),
                 "version",
@@ -65,7 +65,7 @@ public abstract class WriteCommand extends ClientCommand {
 
   private static Condition parseCondition(String text) {
     if (!text.matches("(?s).+=\\d{1,18}")) {
-      throw CommandException.invalidInput("--if expects KEY=VERSION, but got '" + text + "'");
+      throw CommandException.createInvalidInput("--if expects KEY=VERSION, but got '" + text + "'");
     }
     int separatorIndex = text.lastIndexOf('=');
     return Condition.newBuilder()

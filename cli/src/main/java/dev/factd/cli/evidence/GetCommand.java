@@ -42,7 +42,7 @@ public final class GetCommand extends ClientCommand {
 
   private int printRawValue(FactdClient client) throws IOException {
     if (keys.size() != 1 || isJson()) {
-      throw CommandException.invalidInput("--raw expects one key, and excludes --json");
+      throw CommandException.createInvalidInput("--raw expects one key, and excludes --json");
     }
     EvidenceRecord record = client.get(keys.getFirst());
     if (record.getVersion() == 0) {

@@ -37,12 +37,13 @@ public final class PutCommand extends WriteCommand {
   protected List<Change> createChanges() throws IOException {
     if (valueFile != null) {
       if (arguments.size() != 1) {
-        throw CommandException.invalidInput("--value-file expects one key and no value");
+        throw CommandException.createInvalidInput("--value-file expects one key and no value");
       }
       return List.of(createPut(arguments.getFirst(), readValue(valueFile)));
     }
     if (arguments.size() % 2 != 0) {
-      throw CommandException.invalidInput("The key '" + arguments.getLast() + "' has no value");
+      throw CommandException.createInvalidInput(
+          "The key '" + arguments.getLast() + "' has no value");
     }
     return Lists.partition(arguments, 2).stream()
         .map(pair -> createPut(pair.get(0), ByteString.copyFromUtf8(pair.get(1))))
@@ -55,12 +56,13 @@ public final class PutCommand extends WriteCommand {
 
   private static ByteString readValue(Path file) throws IOException {
     if (Files.isDirectory(file)) {
-      throw CommandException.invalidInput("--value-file must name a file, got '" + file + "'");
+      throw CommandException.createInvalidInput(
+          "--value-file must name a file, got '" + file + "'");
     }
     try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
       byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
       if (value.length > Limits.MAX_VALUE_BYTES) {
-        throw CommandException.invalidInput(
+        throw CommandException.createInvalidInput(
             file + " exceeds the value limit of " + Limits.MAX_VALUE_BYTES + " bytes");
       }
       return ByteString.copyFrom(value);

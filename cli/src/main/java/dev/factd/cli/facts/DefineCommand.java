@@ -1,12 +1,12 @@
 package dev.factd.cli.facts;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -27,7 +27,7 @@ public final class DefineCommand extends ClientCommand {
     boolean isCreated = response.getCreatedCount() > 0;
     printResult(
         (isCreated ? "defined " : "already defined ") + key,
-        () -> Map.of("key", key, "is_created", isCreated));
+        () -> ImmutableMap.of("key", key, "is_created", isCreated));
     return ExitStatus.OK;
   }
 }

@@ -26,7 +26,7 @@ public final class FunctionCommand {
     @Override
     protected List<Change> createChanges() {
       if (version < 1) {
-        throw CommandException.invalidInput("VERSION must be at least 1, but is " + version);
+        throw CommandException.createInvalidInput("VERSION must be at least 1, but is " + version);
       }
       FunctionVersion functionVersion =
           FunctionVersion.newBuilder().setFunction(function).setVersion(version).build();

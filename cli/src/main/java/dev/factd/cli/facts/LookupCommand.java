@@ -1,11 +1,13 @@
 package dev.factd.cli.facts;
 
 import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.LookupFormat;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +33,10 @@ public final class LookupCommand extends ClientCommand {
 
   @Override
   protected int execute(FactdClient client) {
+    if (wait.toMillis() > Limits.MAX_WAIT_MILLIS) {
+      throw CommandException.createInvalidInput(
+          "--wait must be at most " + Limits.MAX_WAIT_MILLIS / 1000 + "s");
+    }
     List<LookupResult> results =
         client.lookupAll(keys, new LookupOptions((int) wait.toMillis(), includeStaleValue));
     int exitStatus = ExitStatus.OK;

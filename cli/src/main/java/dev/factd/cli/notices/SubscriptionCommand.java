@@ -1,5 +1,6 @@
 package dev.factd.cli.notices;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
@@ -34,7 +35,7 @@ public final class SubscriptionCommand {
     @Override
     protected int execute(FactdClient client) {
       client.subscribe(name, prefix);
-      printResult("subscribed " + name, () -> Map.of("name", name, "prefix", prefix));
+      printResult("subscribed " + name, () -> ImmutableMap.of("name", name, "prefix", prefix));
       return ExitStatus.OK;
     }
   }
@@ -56,17 +57,20 @@ public final class SubscriptionCommand {
   static final class ListCommand extends ClientCommand {
     @Override
     protected int execute(FactdClient client) {
-      ClusterSummary summary = new ClusterSummary(client.getNodeStatuses());
-      if (!summary.getLeaderlessShards().isEmpty()) {
-        throw new CommandException(
-            ExitStatus.UNAVAILABLE,
-            "No leader answers for shards " + summary.getLeaderlessShards());
-      }
-      List<SubscriptionStatus> subscriptions = summary.getSubscriptions();
+      List<SubscriptionStatus> subscriptions = listSubscriptions(client);
       printResult(
           StatusTables.formatSubscriptions(subscriptions),
           () -> Map.of("subscriptions", subscriptions.stream().map(ProtoJson::toObject).toList()));
       return ExitStatus.OK;
     }
+  }
+
+  static List<SubscriptionStatus> listSubscriptions(FactdClient client) {
+    ClusterSummary summary = new ClusterSummary(client.getNodeStatuses());
+    if (!summary.getLeaderlessShards().isEmpty()) {
+      throw new CommandException(
+          ExitStatus.UNAVAILABLE, "No leader answers for shards " + summary.getLeaderlessShards());
+    }
+    return summary.getSubscriptions();
   }
 }

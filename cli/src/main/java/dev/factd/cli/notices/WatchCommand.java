@@ -54,7 +54,8 @@ public final class WatchCommand extends ClientCommand {
   @Override
   protected int execute(FactdClient client) {
     if (maxNoticeCount < 1) {
-      throw CommandException.invalidInput("--count must be at least 1, but is " + maxNoticeCount);
+      throw CommandException.createInvalidInput(
+          "--count must be at least 1, but is " + maxNoticeCount);
     }
     if (subscription != null) {
       consumeNotices(client, subscription, prefix != null);
@@ -71,6 +72,8 @@ public final class WatchCommand extends ClientCommand {
     String keyPrefix = prefix == null ? "" : prefix;
     if (isCreating) {
       client.subscribe(name, keyPrefix);
+    } else if (isFromCurrentState) {
+      keyPrefix = readPrefix(client, name);
     }
     printDiagnostic("Watching subscription " + name + ". Ctrl-C stops.");
     try (NoticeConsumer consumer =
@@ -79,6 +82,18 @@ public final class WatchCommand extends ClientCommand {
             : client.consume(name, this::printBatch)) {
       CompletableFuture.anyOf(consumer.getTermination(), countReached).join();
     }
+  }
+
+  private static String readPrefix(FactdClient client, String name) {
+    return SubscriptionCommand.listSubscriptions(client).stream()
+        .filter(status -> status.getName().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitStatus.NOT_FOUND,
+                    "Subscription " + name + " does not exist. --prefix creates it."))
+        .getPrefix();
   }
 
   private void printFact(ScannedFact fact) {

@@ -42,7 +42,7 @@ public final class StatusCommand extends ClientCommand {
   @Override
   protected int execute(FactdClient client) throws InterruptedException {
     if (interval.isZero()) {
-      throw CommandException.invalidInput("--interval must be above 0");
+      throw CommandException.createInvalidInput("--interval must be above 0");
     }
     ClusterSummary summary = new ClusterSummary(client.getNodeStatuses());
     if (isWatching || isUntilValid) {

@@ -1,6 +1,7 @@
 package dev.factd.cli.transfer;
 
 import com.google.common.base.CharMatcher;
+import dev.factd.server.http.ProtoJson;
 import java.util.List;
 import java.util.Locale;
 
@@ -14,7 +15,7 @@ final class Columns {
   static final String FACT_HINTS = "fact_hints";
 
   /** A column with this suffix holds the bytes of the column without it, in Base64. */
-  static final String BASE64_SUFFIX = "_base64";
+  static final String BASE64_SUFFIX = ProtoJson.BASE64_SUFFIX;
 
   static final List<String> EVIDENCE =
       List.of(KEY, VALUE, KEY + BASE64_SUFFIX, VALUE + BASE64_SUFFIX);

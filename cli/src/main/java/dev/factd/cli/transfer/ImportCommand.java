@@ -2,6 +2,7 @@ package dev.factd.cli.transfer;
 
 import static dev.factd.cli.common.Text.formatCount;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ConnectionOptions;
 import dev.factd.cli.common.ExitStatus;
@@ -49,11 +50,11 @@ public final class ImportCommand extends OutputCommand {
             .or(() -> FileFormat.findByExtension(file))
             .orElseThrow(
                 () ->
-                    CommandException.invalidInput(
+                    CommandException.createInvalidInput(
                         file
                             + " is not named *.csv or *.jsonl. Give --format csv or --format jsonl."));
     if (Files.isDirectory(file)) {
-      throw CommandException.invalidInput(file + " is a directory");
+      throw CommandException.createInvalidInput(file + " is a directory");
     }
     boolean isStandardInput = file.toString().equals("-");
     if (!isStandardInput && Files.isRegularFile(file)) {
@@ -111,6 +112,6 @@ public final class ImportCommand extends OutputCommand {
                 Text.formatSeconds(progress.getElapsedMillis()),
                 formatCount(writtenCount),
                 formatCount(recordCount - writtenCount)),
-        () -> Map.of("record_count", recordCount, "written_count", writtenCount));
+        () -> ImmutableMap.of("record_count", recordCount, "written_count", writtenCount));
   }
 }

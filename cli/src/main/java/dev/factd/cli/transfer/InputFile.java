@@ -82,7 +82,7 @@ final class InputFile {
       errors.add("stopped after " + errors.size() + " bad rows");
     }
     if (!errors.isEmpty()) {
-      throw CommandException.invalidInput(
+      throw CommandException.createInvalidInput(
           "Cannot import "
               + displayName
               + ":\n  "

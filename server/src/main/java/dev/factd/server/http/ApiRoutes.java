@@ -162,15 +162,11 @@ final class ApiRoutes {
     if (result.getStatus() == FactStatus.FACT_STATUS_REFUSED) {
       throw new HttpException(result.getErrorCode(), result.getMessage());
     }
-    call.sendJson(
-        result.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND ? 404 : 200, toObject(result));
+    call.sendJson(result.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND ? 404 : 200, result);
   }
 
   private void lookupBatch(HttpCall call) throws IOException {
-    LookupResponse response = submitLookup(call.mergeBody(LookupRequest.newBuilder()));
-    call.sendJson(
-        200,
-        Map.of("results", response.getResultsList().stream().map(ApiRoutes::toObject).toList()));
+    call.sendJson(200, submitLookup(call.mergeBody(LookupRequest.newBuilder())));
   }
 
   private LookupResponse submitLookup(LookupRequest.Builder request) {
@@ -180,20 +176,6 @@ final class ApiRoutes {
             FatalErrors.haltOnFailure(ForkJoinPool.commonPool()),
             responseBudget)
         .join();
-  }
-
-  /** Omits the fields that do not apply, so that a script never reads "" as a current value. */
-  private static Map<String, Object> toObject(LookupResult result) {
-    Map<String, Object> object = ProtoJson.toObject(result);
-    object.remove("id");
-    if (result.getStatus() != FactStatus.FACT_STATUS_VALID) {
-      object.remove("value");
-    }
-    if (result.getStatus() != FactStatus.FACT_STATUS_REFUSED) {
-      object.remove("error_code");
-    }
-    object.remove("message", "");
-    return object;
   }
 
   private void explainFact(HttpCall call) throws IOException {

@@ -7,6 +7,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -18,7 +21,7 @@ import java.util.Map;
  * shell scripts: integers are numbers, enum values have no prefix, and bytes are text if possible.
  */
 public final class ProtoJson {
-  static final String BASE64_SUFFIX = "_base64";
+  public static final String BASE64_SUFFIX = "_base64";
 
   private static final JsonMapper MAPPER = new JsonMapper();
 
@@ -34,11 +37,11 @@ public final class ProtoJson {
     }
   }
 
-  /** Returns a mutable map of all fields, except absent ones that track their presence. */
+  /** Returns a mutable map of all fields, except absent ones and those that do not apply. */
   public static Map<String, Object> toObject(Message message) {
     Map<String, Object> object = new LinkedHashMap<>();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (field.hasPresence() && !message.hasField(field)) {
+      if ((field.hasPresence() && !message.hasField(field)) || !isApplicable(message, field)) {
         continue;
       }
       Object value = message.getField(field);
@@ -49,6 +52,25 @@ public final class ProtoJson {
       }
     }
     return object;
+  }
+
+  /** A script must never read "" as a current value. */
+  private static boolean isApplicable(Message message, FieldDescriptor field) {
+    return switch (message) {
+      case EvidenceRecord record ->
+          field.getNumber() != EvidenceRecord.VALUE_FIELD_NUMBER || record.getVersion() != 0;
+      case LookupResult result ->
+          switch (field.getNumber()) {
+            case LookupResult.ID_FIELD_NUMBER -> false;
+            case LookupResult.VALUE_FIELD_NUMBER ->
+                result.getStatus() == FactStatus.FACT_STATUS_VALID;
+            case LookupResult.MESSAGE_FIELD_NUMBER -> !result.getMessage().isEmpty();
+            case LookupResult.ERROR_CODE_FIELD_NUMBER ->
+                result.getStatus() == FactStatus.FACT_STATUS_REFUSED;
+            default -> true;
+          };
+      default -> true;
+    };
   }
 
   /** Puts UTF-8 text under {@code name}, and other bytes under {@code name}_base64. */

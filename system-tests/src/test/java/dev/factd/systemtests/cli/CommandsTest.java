@@ -70,7 +70,8 @@ class CommandsTest {
             "e/b  version " + revision + "  @two",
             "e/c  NOT_FOUND");
     runOk("delete e/a --max-hold 0 --if e/a=" + revision);
-    run("get e/a").assertStatus(ExitStatus.NOT_FOUND);
+    assertThat(run("get e/a --json").assertStatus(ExitStatus.NOT_FOUND).output())
+        .isEqualTo("{\"key\":\"e/a\",\"version\":0}\n");
     runOk("hold set e/ 200ms");
     runOk("hold remove e/");
   }
@@ -118,6 +119,8 @@ class CommandsTest {
         .isGreaterThan(redefined.get("version").asLong());
 
     runOk("delete --fact f/a");
+    assertThat(run("lookup f/a --wait 10m").assertStatus(ExitStatus.INVALID_INPUT).error())
+        .contains("--wait must be at most 300s");
     run("lookup f/a").assertStatus(ExitStatus.NOT_FOUND);
     run("explain f/a").assertStatus(ExitStatus.NOT_FOUND);
   }
@@ -159,6 +162,21 @@ class CommandsTest {
     waitForOutput("subscription list", "billing");
     runOk("subscription delete billing");
     run("watch --subscription billing").assertStatus(ExitStatus.NOT_FOUND);
+  }
+
+  @Test
+  void watchFromCurrentStateUsesTheStoredPrefix() throws IOException {
+    runOk("subscription create mirror --prefix m/");
+    runOk("define m/a echo one");
+    waitForFact("m/a");
+    assertThat(runOk("watch --subscription mirror --from-current-state --count 1").output())
+        .matches("m/a  VALID.*\nm/a  changed.*\n");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void watchFromCurrentStateCreatesNoDurableSubscription() {
+    run("watch --subscription mistyped --from-current-state").assertStatus(ExitStatus.NOT_FOUND);
   }
 
   @Test
