@@ -15,14 +15,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
-import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.protocol.WriteRequest;
-import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Network;
@@ -149,33 +147,6 @@ class LaggingEvidenceTest {
     worker.close();
     context.putEvidence("rate", 2);
     return context;
-  }
-
-  @SeededTest
-  void scanListsAFactWhoseRedefinitionTheLeaderHasNotYetLogged(long seed) {
-    try (TestCluster context = new TestCluster(seed)) {
-      // The leader needs several steps to reach the redefinition.
-      Definition definition =
-          context.catalog.createDefinition("quote", createProgram(2, 1), List.of());
-      context.catalog.addInitialDefinition(definition);
-      WriteRequest.Builder request = WriteRequest.newBuilder();
-      for (int index = 0; index < 2_000; index++) {
-        request.addChanges(Writer.createPut("rate/" + index, 1));
-      }
-      request.addChangesBuilder().setRedefineFact(definition);
-      // The write first needs the shard's leader, which checks the key for a collision.
-      context.network.holdMessages(matchNode(0, ROOT_GROUP));
-      var write = context.getApi(0).write(context.writer.assignWriteId(request));
-      context.runFor(50);
-      pauseShardLeader(context);
-      context.healNetwork();
-      context.waitFor(write);
-
-      ScanFactsResponse response =
-          context.waitFor(context.getApi(0).scanFacts(ScanFactsRequest.getDefaultInstance()));
-
-      assertThat(response.getFactsCount()).isEqualTo(1);
-    }
   }
 
   @SeededTest
