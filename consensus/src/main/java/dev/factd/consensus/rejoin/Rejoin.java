@@ -197,7 +197,7 @@ public final class Rejoin {
           + " to confirm that the cluster is new or has the same voters";
     }
     if (!listAwaitedTargets().isEmpty()) {
-      return "most voters have restarted during a move; waiting for the log positions of nodes "
+      return "most voters have restarted; waiting for the log positions of nodes "
           + listAwaitedTargets()
           + ", which may have become voters";
     }
@@ -318,11 +318,16 @@ public final class Rejoin {
    */
   private Set<Integer> listAwaitedTargets() {
     List<Integer> voters = getMembership().members().voters();
-    return mustConsiderNonVoters()
-            && knownMembers.members().voters().size() > 1
-            && survey.countWithSelf(voters, reply -> !reply.isRestored()) > voters.size() / 2
-        ? survey.listSilentNodes(knownMembers.targetVoters())
-        : Set.of();
+    List<Integer> knownVoters = knownMembers.members().voters();
+    if (!mustConsiderNonVoters()
+        || knownVoters.size() == 1
+        || survey.countWithSelf(voters, reply -> !reply.isRestored()) <= voters.size() / 2) {
+      return Set.of();
+    }
+    // A partly copied log may end before the group grew, where no other voter would be asked.
+    boolean hasGrown =
+        voters.size() == 1 && knownVoters.size() > 2 && knownMembers.targetVoters().isEmpty();
+    return survey.listSilentNodes(hasGrown ? knownVoters : knownMembers.targetVoters());
   }
 
   /** Such voters would start a new log, while the learners go on serving the old state. */

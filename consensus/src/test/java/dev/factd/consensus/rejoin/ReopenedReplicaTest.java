@@ -51,6 +51,20 @@ class ReopenedReplicaTest {
   }
 
   @Test
+  void logThatEndsBeforeTheGroupGrewWaitsForTheKnownVoters() {
+    Members single = new Members(List.of(0), List.of());
+    CommittedMembers grown = CommittedMembers.createFounding(NEW_MEMBERS);
+    ScriptedHost host = openReplica(0, 4, single, grown, Set.of());
+    openReplica(2, 13, NEW_MEMBERS, grown, Set.of()).rejoin.trustDisk();
+    openReplica(3, 13, NEW_MEMBERS, grown, Set.of()).rejoin.trustDisk();
+
+    runSurveysAmong(Set.of(0, 2, 3));
+
+    assertThat(host.rejoin.isRestored()).isFalse();
+    assertThat(host.mayVoteFor(3)).isTrue();
+  }
+
+  @Test
   void groupOfOneDoesNotWaitForTheTargetOfAMove() {
     Members single = new Members(List.of(0), List.of());
     CommittedMembers moving = new CommittedMembers(single, LogPosition.EMPTY, List.of(3));
