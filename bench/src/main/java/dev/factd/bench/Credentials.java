@@ -22,10 +22,9 @@ public final class Credentials {
   private @Nullable Path tokenFile;
 
   public ClientOptions createClientOptions(List<String> endpoints) {
-    ClientOptions options = Clients.createOptions(endpoints);
-    options = caFile == null ? options : options.withCaFile(caFile);
+    ClientOptions options = Clients.createOptions(endpoints).withCaFile(caFile);
     try {
-      return tokenFile == null ? options : options.withToken(Files.readString(tokenFile).strip());
+      return tokenFile == null ? options : options.withToken(Files.readString(tokenFile));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -85,6 +85,10 @@ public final class FactFunctionModel {
     return family;
   }
 
+  boolean readsFrom(Family source) {
+    return specification.inputs().stream().anyMatch(input -> input.from().equals(source.name()));
+  }
+
   public double getFailureFraction() {
     return specification.failureFraction();
   }

@@ -5,6 +5,8 @@ import dev.factd.checker.Oracle;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.KeyKind;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,12 @@ import java.util.Objects;
  * lower id than its dependents. Immutable.
  */
 public final class Graph implements Oracle {
+  /** The first draw of a warm-up's lookups, so that they differ from those of the measurement. */
+  public static final long FIRST_WARMUP_DRAW = 1L << 48;
+
+  private static final Workload.Selector PEAK_SELECTOR =
+      new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
+
   private final long seed;
   private final Map<String, Family> familiesByName = new HashMap<>();
   private final Family[] evidenceFamilies;
@@ -69,9 +77,8 @@ public final class Graph implements Oracle {
   }
 
   /** Returns the draws of one closed-loop client. */
-  public IndexSampler createPeakSampler(
-      Family family, Workload.Selector selector, int clientIndex) {
-    return createSampler(family, selector, family.count(), "closed loop " + clientIndex);
+  public IndexSampler createPeakSampler(Family family, int clientIndex) {
+    return createSampler(family, PEAK_SELECTOR, family.count(), "closed loop " + clientIndex);
   }
 
   private IndexSampler createSampler(
@@ -86,6 +93,14 @@ public final class Graph implements Oracle {
 
   public List<Family> getEvidenceFamilies() {
     return List.of(evidenceFamilies);
+  }
+
+  /** Returns the evidence families that some function reads, smallest first. */
+  public List<Family> listInputEvidenceFamilies() {
+    return Arrays.stream(evidenceFamilies)
+        .filter(family -> Arrays.stream(functions).anyMatch(function -> function.readsFrom(family)))
+        .sorted(Comparator.comparingInt(Family::count))
+        .toList();
   }
 
   public List<FactFunctionModel> getFunctions() {

@@ -27,9 +27,6 @@ final class LoadHandler implements RoleHandler {
   private static final int MIN_OUTSTANDING_COUNT = 6144;
   private static final int OUTSTANDING_COUNT_PER_NODE = 768;
 
-  private static final Workload.Selector CLOSED_LOOP_SELECTOR =
-      new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
-
   /** One entry of {@code lookups} or one lookup_burst, with its sequence of facts. */
   private record Traffic(Message.Burst burst, boolean hasWarmup, LongToIntFunction facts) {}
 
@@ -124,8 +121,7 @@ final class LoadHandler implements RoleHandler {
     Workload.Lookups lookups = traffic.burst().lookups();
     Family family = graph.getFamily(lookups.from());
     LookupOptions options = new LookupOptions(lookups.waitMillis(), false);
-    // The warm-up draws other facts than the measurement.
-    long firstDraw = isMeasured ? 0 : 1L << 48;
+    long firstDraw = isMeasured ? 0 : Graph.FIRST_WARMUP_DRAW;
     return (requestNumber, scheduledNanos) -> {
       LookupClient.Listener listener = lookup -> recordSample(lookup, lookups, scheduledNanos);
       long draw = firstDraw + requestNumber * lookups.batchSize();
@@ -164,7 +160,7 @@ final class LoadHandler implements RoleHandler {
     List<ClosedLoopLookups> loops = new ArrayList<>();
     for (int index = 0; index < CLOSED_LOOP_CLIENT_COUNT; index++) {
       int clientIndex = context.getIndex() * CLOSED_LOOP_CLIENT_COUNT + index;
-      IndexSampler sampler = graph.createPeakSampler(family, CLOSED_LOOP_SELECTOR, clientIndex);
+      IndexSampler sampler = graph.createPeakSampler(family, clientIndex);
       loops.add(new ClosedLoopLookups(createClient(), family, sampler, window));
     }
     int nodeCount = context.configuration().endpoints().size();

@@ -1,29 +1,17 @@
 package dev.factd.bench.run;
 
-import dev.factd.protocol.LeaderStatus;
+import dev.factd.client.internal.Leaders;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.protocol.Topology;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 
 /** The statuses of the nodes that answered, and the newest leader's status of each shard. */
 record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   static ClusterProgress fromStatuses(List<NodeStatus> nodes) {
-    Comparator<ShardStatus> byTerm =
-        Comparator.comparingLong(shard -> shard.getReplica().getTerm());
-    var leadersByShard =
-        nodes.stream()
-            .flatMap(node -> node.getShardsList().stream())
-            .filter(ShardStatus::hasLeader)
-            .collect(
-                Collectors.toMap(
-                    ShardStatus::getShard, shard -> shard, BinaryOperator.maxBy(byTerm)));
-    return new ClusterProgress(nodes, List.copyOf(leadersByShard.values()));
+    return new ClusterProgress(nodes, List.copyOf(Leaders.findShardLeaders(nodes).values()));
   }
 
   Topology getTopology() {
@@ -32,10 +20,7 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
 
   /** Returns the id of the node that leads the root group in the highest term. */
   Optional<Integer> findRootLeader() {
-    return nodes.stream()
-        .filter(node -> node.getRoot().getIsLeader())
-        .max(Comparator.comparingLong(node -> node.getRoot().getTerm()))
-        .map(node -> node.getTopology().getNodeId());
+    return Leaders.findRootLeader(nodes).map(node -> node.getTopology().getNodeId());
   }
 
   boolean hasAllLeaders() {
@@ -75,7 +60,7 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   boolean isAllValid(int factCount, long revision) {
     return hasAllLeaders()
         && sumFacts() == factCount
-        && leaders.stream().allMatch(shard -> isRepaired(shard.getLeader(), revision));
+        && leaders.stream().allMatch(shard -> Leaders.isRepaired(shard.getLeader(), revision));
   }
 
   String formatCounts() {
@@ -88,11 +73,5 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
             sumSubscriberLag(),
             leaders.size(),
             getTopology().getShardsCount());
-  }
-
-  private static boolean isRepaired(LeaderStatus leader, long revision) {
-    return leader.getStaleCount() == 0
-        && !leader.getIsScanning()
-        && leader.getScannedRevision() >= revision;
   }
 }

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,6 @@ public final class Participants implements AutoCloseable {
   private final Run run;
   private final ControlListener listener;
   private final List<Member> members = new ArrayList<>();
-  private final AtomicLong announcedRevision = new AtomicLong();
   private Message.Settings settings;
 
   Participants(Run run) throws IOException {
@@ -169,7 +167,7 @@ public final class Participants implements AutoCloseable {
 
   /** Tells remote participants of an acknowledged write. Never blocks. */
   void announceRevision(long revision) {
-    if (!isLocal() && announcedRevision.getAndAccumulate(revision, Math::max) < revision) {
+    if (!isLocal()) {
       Message hint = new Message.KnownRevision(revision);
       offerHints(Role.LOAD, hint, Integer.MAX_VALUE);
       offerHints(Role.WORKER, hint, WORKERS_PER_REVISION);

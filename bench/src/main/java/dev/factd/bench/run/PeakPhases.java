@@ -11,14 +11,10 @@ import dev.factd.bench.graph.Hashes;
 import dev.factd.bench.report.Figures;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.timing.Sleeps;
-import dev.factd.bench.workload.Workload;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The closed-loop phases of {@code --peak}. Runs on the run's thread. */
@@ -43,16 +39,7 @@ final class PeakPhases {
   ObjectNode runPhases() throws Exception {
     runWindowedPhase("lookups_per_s", _ -> measureLookups());
     // Only families that functions read, because changing another would cause no commit.
-    Set<String> inputNames =
-        run.getWorkload().facts().stream()
-            .flatMap(family -> family.inputs().stream())
-            .map(Workload.Input::from)
-            .collect(Collectors.toSet());
-    List<Family> families =
-        graph.getEvidenceFamilies().stream()
-            .filter(family -> inputNames.contains(family.name()))
-            .sorted(Comparator.comparingInt(Family::count))
-            .toList();
+    List<Family> families = graph.listInputEvidenceFamilies();
     if (!families.isEmpty()) {
       measureCommits(families.getFirst());
       runWindowedPhase("evidence_writes_per_s", _ -> measureWrites(families.getLast()));

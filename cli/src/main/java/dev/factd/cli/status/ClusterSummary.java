@@ -1,18 +1,17 @@
 package dev.factd.cli.status;
 
 import dev.factd.client.NodeReport;
+import dev.factd.client.internal.Leaders;
 import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscriptionStatus;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,17 +20,12 @@ import java.util.stream.Stream;
 public final class ClusterSummary {
   private final List<NodeReport> reports;
   private final List<NodeStatus> statuses;
-  private final Map<Integer, ShardStatus> leadersByShard = new TreeMap<>();
+  private final Map<Integer, ShardStatus> leadersByShard;
 
   public ClusterSummary(List<NodeReport> reports) {
     this.reports = reports;
     statuses = reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
-    BinaryOperator<ShardStatus> newerLeader =
-        BinaryOperator.maxBy(Comparator.comparingLong(shard -> shard.getReplica().getTerm()));
-    statuses.stream()
-        .flatMap(status -> status.getShardsList().stream())
-        .filter(ShardStatus::hasLeader)
-        .forEach(shard -> leadersByShard.merge(shard.getShard(), shard, newerLeader));
+    leadersByShard = Leaders.findShardLeaders(statuses);
   }
 
   List<NodeReport> getReports() {
@@ -44,9 +38,7 @@ public final class ClusterSummary {
   }
 
   Optional<NodeStatus> findRootLeader() {
-    return statuses.stream()
-        .filter(status -> status.getRoot().getIsLeader())
-        .max(Comparator.comparingLong(status -> status.getRoot().getTerm()));
+    return Leaders.findRootLeader(statuses);
   }
 
   int getShardCount() {
@@ -100,11 +92,9 @@ public final class ClusterSummary {
 
   /** True if no fact is stale, with every change through {@code revision} taken into account. */
   boolean isEveryFactValid(long revision) {
-    return isStaleCountExact()
+    return getLeaderlessShards().isEmpty()
         && getLeadingReplicas().stream()
-            .map(ShardStatus::getLeader)
-            .allMatch(
-                leader -> leader.getStaleCount() == 0 && leader.getScannedRevision() >= revision);
+            .allMatch(shard -> Leaders.isRepaired(shard.getLeader(), revision));
   }
 
   /** A leader's commit counter starts at 0 with each term. */

@@ -1,5 +1,6 @@
 package dev.factd.bench.postgres;
 
+import dev.factd.bench.graph.Graph;
 import dev.factd.bench.graph.IndexSampler;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.timing.OpenLoop;
@@ -10,9 +11,6 @@ import java.util.List;
 
 /** One scheduled key of the open-loop traffic. Owned by one thread at a time. */
 final class Lookup {
-  /** The draws of the warm-up start here, as in {@code factd bench}. */
-  private static final long FIRST_WARMUP_DRAW = 1L << 48;
-
   private static final Answer PENDING_ANSWER = new Answer(-1, 0, 0, false);
   private static final Interval PENDING_INTERVAL = new Interval(0, 0);
 
@@ -47,7 +45,7 @@ final class Lookup {
       OpenLoop.Sender sender =
           (requestNumber, scheduledNanos) -> {
             long draw =
-                (scheduledNanos < startNanos ? FIRST_WARMUP_DRAW : 0)
+                (scheduledNanos < startNanos ? Graph.FIRST_WARMUP_DRAW : 0)
                     + requestNumber * traffic.batchSize();
             for (int key = 0; key < traffic.batchSize(); key++) {
               lookups.add(

@@ -7,15 +7,11 @@ import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.IndexSampler;
 import dev.factd.bench.report.Figures;
 import dev.factd.bench.timing.Interval;
-import dev.factd.bench.workload.Workload;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The closed-loop phases, as in {@code factd bench --peak}. Runs on the main thread. */
@@ -26,8 +22,6 @@ final class PeakPhases {
   private static final int CONNECTIONS_PER_CORE = 2;
   private static final Duration LOOKUP_WARMUP = Duration.ofSeconds(1);
   private static final Duration LOOKUP_MEASUREMENT = Duration.ofSeconds(3);
-  private static final Workload.Selector SELECTOR =
-      new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
 
   private final Baseline baseline;
   private final StaticGraph graph;
@@ -39,16 +33,7 @@ final class PeakPhases {
 
   /** Changes all of the smallest evidence family that facts read, then times the repair alone. */
   ObjectNode measureCommits() throws Exception {
-    Set<String> inputNames =
-        graph.workload.facts().stream()
-            .flatMap(family -> family.inputs().stream())
-            .map(Workload.Input::from)
-            .collect(Collectors.toSet());
-    Family family =
-        graph.model.getEvidenceFamilies().stream()
-            .filter(each -> inputNames.contains(each.name()))
-            .min(Comparator.comparingInt(Family::count))
-            .orElseThrow();
+    Family family = graph.model.listInputEvidenceFamilies().getFirst();
     int[] records = IntStream.range(family.firstId(), family.getEndId()).toArray();
     EvidenceWriter.Acknowledgement write;
     try (Session session = baseline.cluster.openSession()) {
@@ -75,7 +60,7 @@ final class PeakPhases {
     for (int index = 0;
         index < CONNECTIONS_PER_CORE * Runtime.getRuntime().availableProcessors();
         index++) {
-      IndexSampler facts = graph.createPeakSampler(SELECTOR, index);
+      IndexSampler facts = graph.createPeakSampler(index);
       tasks.startTask("lookups", () -> sendLookups(facts, batchSize, digests, keyCount));
     }
     Thread.sleep(LOOKUP_WARMUP);

@@ -72,9 +72,9 @@ final class StaticGraph {
     return toIds(family, model.createWriteSampler(family, writes.selector(), entryIndex));
   }
 
-  IndexSampler createPeakSampler(Workload.Selector selector, int clientIndex) {
+  IndexSampler createPeakSampler(int clientIndex) {
     Family family = model.getFamily(workload.facts().getLast().name());
-    return toIds(family, model.createPeakSampler(family, selector, clientIndex));
+    return toIds(family, model.createPeakSampler(family, clientIndex));
   }
 
   private static IndexSampler toIds(Family family, IndexSampler indexes) {

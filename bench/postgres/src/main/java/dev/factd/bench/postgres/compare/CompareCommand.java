@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.postgres.BaselineCommand;
 import dev.factd.bench.postgres.PostgresOptions;
 import dev.factd.bench.workload.Workload;
-import dev.factd.bench.workload.WorkloadException;
 import dev.factd.bench.workload.WorkloadParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,9 +83,7 @@ public final class CompareCommand implements Callable<Integer> {
     CommandLine commandLine = new CommandLine(new CompareCommand());
     commandLine.setExecutionExceptionHandler(
         (exception, _, _) -> {
-          boolean isInputError =
-              exception instanceof IllegalArgumentException
-                  || exception instanceof WorkloadException;
+          boolean isInputError = exception instanceof IllegalArgumentException;
           System.err.println("compare: " + (isInputError ? exception.getMessage() : exception));
           return CommandLine.ExitCode.USAGE;
         });
