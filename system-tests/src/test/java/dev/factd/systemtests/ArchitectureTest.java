@@ -49,7 +49,7 @@ class ArchitectureTest {
     "checker,   checker",
     "launcher,  launcher client protocol",
     "bench,     bench launcher checker worker client protocol",
-    "cli,       cli bench server launcher worker client protocol"
+    "cli,       cli bench server raft.storage launcher worker client protocol"
   })
   void moduleDependsOnlyOnItsAllowedModules(String module, String allowedModules) {
     noClasses()

@@ -7,7 +7,7 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
-import dev.factd.server.runtime.DurableFiles;
+import dev.factd.raft.storage.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -1,8 +1,5 @@
 package dev.factd.raft.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -10,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -18,8 +14,6 @@ import java.util.stream.Stream;
 
 /** The durable file operations of one replica, and the destination of their errors. Thread-safe. */
 public final class Disk {
-  static final String TEMPORARY_SUFFIX = ".tmp";
-
   private static final long SHRINK_STEP_BYTES = 4 << 20;
 
   /** An operation that may fail with a disk error. */
@@ -66,12 +60,10 @@ public final class Disk {
 
   /** Creates or replaces {@code file} atomically and durably. */
   void replaceFile(Path file, ByteBuffer content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      writeFully(file, channel, content, 0);
-      channel.force(false);
-    }
-    moveDurably(temporaryFile, file);
+    checkSpace(file);
+    byte[] bytes = new byte[content.remaining()];
+    content.get(bytes);
+    DurableFiles.replaceFile(file, bytes);
   }
 
   /**
@@ -102,14 +94,9 @@ public final class Disk {
     return data.flip();
   }
 
-  static void moveDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncParent(target);
-  }
-
   static void deleteDurably(Path file) throws IOException {
     Files.delete(file);
-    syncParent(file);
+    DurableFiles.syncParent(file);
   }
 
   /**
@@ -135,7 +122,7 @@ public final class Disk {
     if (!Files.isDirectory(directory)) {
       createDirectoriesDurably(directory.resolve("..").toAbsolutePath().normalize());
       Files.createDirectories(directory);
-      syncParent(directory);
+      DurableFiles.syncParent(directory);
     }
   }
 
@@ -143,12 +130,6 @@ public final class Disk {
   static List<Path> listFiles(Path directory, String pattern) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.filter(file -> file.getFileName().toString().matches(pattern)).sorted().toList();
-    }
-  }
-
-  private static void syncParent(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path.toAbsolutePath().getParent(), READ)) {
-      channel.force(true);
     }
   }
 }

@@ -119,7 +119,7 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
     Path target = resolveGroup(dataDirectory, parentName, groupId);
     FileUtils.deleteDirectory(target.toFile());
     Disk.createDirectoriesDurably(dataDirectory.resolve(parentName));
-    Disk.moveDurably(resolveGroup(dataDirectory, "groups", groupId), target);
+    DurableFiles.renameFile(resolveGroup(dataDirectory, "groups", groupId), target);
     return target;
   }
 

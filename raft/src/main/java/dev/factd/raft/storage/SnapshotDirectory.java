@@ -44,7 +44,7 @@ public final class SnapshotDirectory {
 
   /** Writes {@code state} and makes it the current snapshot. */
   public void saveSnapshot(SnapshotMeta meta, SnapshotFile.StateWriter state) throws IOException {
-    Path path = directory.resolve("snapshot" + Disk.TEMPORARY_SUFFIX);
+    Path path = directory.resolve("snapshot" + DurableFiles.TEMPORARY_SUFFIX);
     publishSnapshot(SnapshotFile.write(disk, path, meta, state));
   }
 
@@ -85,7 +85,7 @@ public final class SnapshotDirectory {
   /** Renames a complete, durable file to its final name, and deletes what it supersedes. */
   void publishSnapshot(SnapshotFile file) throws IOException {
     Path path = resolveSnapshot(file.getIndex());
-    Disk.moveDurably(file.path(), path);
+    DurableFiles.renameFile(file.path(), path);
     current =
         new SnapshotFile(path, file.meta(), file.fileBytes(), file.rawBytes(), file.checksum());
     for (Path supersededFile : listSupersededFiles(path)) {

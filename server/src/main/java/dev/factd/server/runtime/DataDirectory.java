@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.factd.raft.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;

@@ -1,6 +1,7 @@
 package dev.factd.server.runtime;
 
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.raft.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

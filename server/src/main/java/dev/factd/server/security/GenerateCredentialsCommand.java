@@ -1,14 +1,14 @@
 package dev.factd.server.security;
 
-import static dev.factd.server.runtime.DurableFiles.PRIVATE_MODE;
+import static dev.factd.raft.storage.DurableFiles.PRIVATE_MODE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.raft.storage.DurableFiles;
 import dev.factd.server.config.NodeInfoConverter;
 import dev.factd.server.runtime.DataDirectory;
-import dev.factd.server.runtime.DurableFiles;
 import dev.factd.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

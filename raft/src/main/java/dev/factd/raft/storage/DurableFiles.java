@@ -1,4 +1,4 @@
-package dev.factd.server.runtime;
+package dev.factd.raft.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 /** Replaces files so that a reader, or a start after a power loss, finds the old or the new one. */
 public final class DurableFiles {
   public static final String PRIVATE_MODE = "rw-------";
-  static final String TEMPORARY_SUFFIX = ".tmp";
+  public static final String TEMPORARY_SUFFIX = ".tmp";
 
   private DurableFiles() {}
 
@@ -31,11 +31,15 @@ public final class DurableFiles {
     renameFile(temporaryFile, file);
   }
 
-  /** Syncs {@code source}, renames it to {@code target} in the same directory, and syncs that. */
+  /** Syncs {@code source}, renames it to {@code target}, and syncs the directory of that. */
   public static void renameFile(Path source, Path target) throws IOException {
     syncFile(source);
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncFile(target.resolveSibling("."));
+    syncParent(target);
+  }
+
+  static void syncParent(Path file) throws IOException {
+    syncFile(file.resolveSibling("."));
   }
 
   /** {@code file} may be a directory. */
