@@ -34,6 +34,10 @@ public record RaftSettings(
           "minimumSnapshotLogBytes (%d) and snapshotBytesPerSecond (%d) must be at least %d"
               .formatted(minimumSnapshotLogBytes, snapshotBytesPerSecond, MIN_BYTES));
     }
+    if (isDiskTrusted && !survivors.isEmpty()) {
+      // Without a survey, each survivor would force the members that its own log names.
+      throw new IllegalArgumentException("isDiskTrusted excludes survivors " + survivors);
+    }
     survivors = Set.copyOf(survivors);
   }
 

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
@@ -157,6 +158,36 @@ class RejoinTest {
       cluster.startVoters();
       cluster.waitForConvergence();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void overrideDoesNotApplyToReopenedReplica(boolean isDiskTrusted) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startNodes(1, 2);
+      cluster.settings =
+          isDiskTrusted
+              ? cluster.settings.withTrustedDisk(true)
+              : cluster.settings.withSurvivors(Set.of(0));
+      cluster.startNodes(0);
+      cluster.knownMembers = new Members(List.of(0, 1, 2), List.of());
+      cluster.changeMembers(cluster.knownMembers);
+      cluster.commitValues(10, 100);
+      cluster.crashNodes(1, 2);
+
+      cluster.getNode(0).group().destroy();
+      cluster.openGroup(0, cluster.getNode(0).node());
+
+      waitForDescription(cluster, 0, "nodes [1, 2]");
+      assertThat(cluster.findLeader()).isEmpty();
+    }
+  }
+
+  @Test
+  void overridesExcludeEachOther() {
+    assertThatThrownBy(
+            () -> RaftSettings.createDefault().withTrustedDisk(true).withSurvivors(Set.of(0)))
+        .hasMessage("isDiskTrusted excludes survivors [0]");
   }
 
   private static void waitForDescription(TestCluster cluster, int nodeId, String text) {

@@ -17,6 +17,7 @@ import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.FaultFile;
 import dev.factd.server.runtime.LayoutFile;
+import dev.factd.server.runtime.RecoveryMarker;
 import dev.factd.server.runtime.ServerEnvironment;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -68,6 +69,9 @@ final class Server {
       } else if (!options.isInsecure) {
         directory.checkIsNotSecured();
       }
+      RecoveryMarker recoveryMarker =
+          new RecoveryMarker(directory.getPath(), options.formatRecoveryFlag());
+      recoveryMarker.checkIsNotRepeated();
       EventLoops loops = new EventLoops();
       PeerTransport transport = createTransport(loops);
       RaftConsensus consensus =
@@ -79,6 +83,7 @@ final class Server {
               FatalErrors::haltProcess);
       Node node = startNode(directory, loops, transport, consensus);
       startClientInterfaces(node, directory, transport.getClusterUid()::getValue);
+      recoveryMarker.recordStart();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
           "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",

@@ -131,7 +131,7 @@ public final class RootReplica implements StateMachine {
     return members;
   }
 
-  /** Returns the operator's list of survivors until the layout has no other node. */
+  /** Returns the operator's list of survivors until a layout has dropped the other nodes. */
   public Set<Integer> getSurvivorIds() {
     return survivorIds;
   }
@@ -235,7 +235,7 @@ public final class RootReplica implements StateMachine {
     RootState.Applied applied = state.applyEntry(revision, entry);
     listener.onRevision(revision, applied.changedHashes().toLongArray());
     if (isLayoutChange) {
-      barrier.restartForNewVoters();
+      adoptVoters();
       listener.onLayoutChange(state.layout);
     }
     for (int index = 0; index < entry.getWritesCount(); index++) {
@@ -247,12 +247,24 @@ public final class RootReplica implements StateMachine {
     }
   }
 
+  private void adoptVoters() {
+    // The override has had its effect. By the next tick, the layout may have new nodes.
+    if (state.layout.getLostNodesCount() > initialLayout.getLostNodesCount()) {
+      clearSurvivorIds();
+    }
+    barrier.restartForNewVoters();
+  }
+
+  private void clearSurvivorIds() {
+    survivorIds = Set.of();
+    feed.setSurvivorIds(survivorIds);
+  }
+
   public void tick() {
     if (!survivorIds.isEmpty()
         && barrier.isHealthy()
         && survivorIds.containsAll(Layouts.listNodeIds(getLayout()))) {
-      survivorIds = Set.of();
-      feed.setSurvivorIds(survivorIds);
+      clearSurvivorIds();
     }
     barrier.getPacing().setNodeCount(getLayout().getNodesCount());
     exchange.tick();
@@ -351,7 +363,7 @@ public final class RootReplica implements StateMachine {
     if (contents.header().getRevision() > state.table.getRevision()) {
       contents.replaceState(state);
       feed.skipThrough(state.table.getRevision());
-      barrier.restartForNewVoters();
+      adoptVoters();
       pendingWrites.onEvidenceReset();
       listener.onLayoutChange(getLayout());
       listener.onEvidenceReset();

@@ -2,6 +2,7 @@ package dev.factd.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Joiner;
 import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -200,6 +202,9 @@ public final class ServerOptions {
         "--force-members must include this node's id %s",
         nodeId);
     checkArgument(
+        !isDiskTrusted || survivorIds.isEmpty(),
+        "--trust-disk and --force-members exclude each other; --force-members alone waits for no unlisted node");
+    checkArgument(
         !isInsecure || securityDirectory == null,
         "--insecure and --security-directory exclude each other");
     checkDistinctNodes(foundingNodes);
@@ -281,6 +286,14 @@ public final class ServerOptions {
         deadNodeTimeoutMillis,
         survivorIds,
         barrierMode);
+  }
+
+  /** Returns the recovery flag with its value in a canonical form, or an empty string. */
+  public String formatRecoveryFlag() {
+    if (survivorIds.isEmpty()) {
+      return isDiskTrusted ? "--trust-disk" : "";
+    }
+    return "--force-members " + Joiner.on(',').join(new TreeSet<>(survivorIds));
   }
 
   public RaftSettings createRaftSettings() {

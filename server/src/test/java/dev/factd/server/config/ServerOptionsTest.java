@@ -59,6 +59,17 @@ final class ServerOptionsTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', ''",
+    "--trust-disk, --trust-disk",
+    "'--force-members=16,0', '--force-members 0,16'"
+  })
+  void formatsTheRecoveryFlag(String flags, String expected) {
+    assertThat(parseOptions(REQUIRED + formatNodes(1) + " " + flags, Map.of()).formatRecoveryFlag())
+        .isEqualTo(expected);
+  }
+
   @Test
   void parsesTheBarrierMode() {
     String flags = REQUIRED + formatNodes(1);
@@ -118,6 +129,7 @@ final class ServerOptionsTest {
           --nodes 0=127.0.0.1:1:2 --shards 1025    | --shards must be from 1 to 1024
           --nodes 0=127.0.0.1:1:2 --cluster-id a/b | --cluster-id must be
           --nodes 0=127.0.0.1:1:2 --force-members 1 | must include this node
+          --nodes 0=127.0.0.1:1:2 --force-members 0 --trust-disk | --trust-disk and --force-members exclude
           """)
   void namesTheInvalidOption(String flags, String expectedMessage) {
     assertThatThrownBy(() -> parseOptions(REQUIRED + flags, Map.of()))
