@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
@@ -24,6 +25,9 @@ public final class ConfigurationDefaults implements IDefaultValueProvider {
 
   /** These may lose data, and a file or a variable would apply them to every later start. */
   private static final Set<String> FLAG_ONLY_OPTIONS = Set.of("--trust-disk", "--force-members");
+
+  /** Shell syntax. A node that took it literally would start on a new, empty directory. */
+  private static final Pattern UNEXPANDED_PATH = Pattern.compile("^\\s*$|^[\"'~$]|\\s#");
 
   private final Map<String, String> environment;
 
@@ -45,6 +49,12 @@ public final class ConfigurationDefaults implements IDefaultValueProvider {
       throw new ParameterException(
           option.command().commandLine(),
           option.longestName() + " is for one start, so it is accepted only as a flag");
+    }
+    if (value != null && option.type() == Path.class && UNEXPANDED_PATH.matcher(value).find()) {
+      throw new ParameterException(
+          option.command().commandLine(),
+          "%s is '%s', but a path in a variable or the configuration file is taken literally. It must not be empty, quoted, start with ~ or $, or have a # comment"
+              .formatted(option.longestName().substring(2), value));
     }
     return value;
   }
@@ -69,7 +79,18 @@ public final class ConfigurationDefaults implements IDefaultValueProvider {
   }
 
   private static Properties readFile(CommandSpec command, String file) {
-    Properties properties = new Properties();
+    Properties properties =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            if (containsKey(key) && !value.equals(get(key))) {
+              throw new ParameterException(
+                  command.commandLine(),
+                  "Key '" + key + "' has two values in the configuration file " + file);
+            }
+            return super.put(key, value);
+          }
+        };
     try {
       properties.load(new StringReader(Files.readString(Path.of(file)).replace("\uFEFF", "")));
     } catch (IOException | IllegalArgumentException e) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Only parses and validates: no test here opens a socket. */
@@ -49,6 +50,7 @@ final class ServerOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "node_id=1, Unknown key 'node_id'",
+    "'shards=2\nshards=3', Key 'shards' has two values",
     "trust-disk=true, only as a flag",
     "force-members=0, only as a flag"
   })
@@ -68,6 +70,17 @@ final class ServerOptionsTest {
   void formatsTheRecoveryFlag(String flags, String expected) {
     assertThat(parseOptions(REQUIRED + formatNodes(1) + " " + flags, Map.of()).formatRecoveryFlag())
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"/data\"", "'/data'", "~/data", "$HOME/data", "/data # the SSD"})
+  void refusesShellSyntaxInAPath(String path) throws IOException {
+    String flags = "--node-id 0 " + formatNodes(1);
+    Path file = writeFile("data-directory=" + path);
+    assertThatThrownBy(() -> parseOptions(flags + " --config " + file, Map.of()))
+        .hasMessageContaining("data-directory is '" + path + "'");
+    assertThatThrownBy(() -> parseOptions(flags, Map.of("FACTD_DATA_DIRECTORY", path)))
+        .hasMessageContaining("data-directory is '" + path + "'");
   }
 
   @Test
