@@ -54,9 +54,14 @@ final class ReplicatorMonitor {
     }
   }
 
-  /** A snapshot request is outstanding for the whole download, however long that takes. */
+  /**
+   * A snapshot request is outstanding for the whole download, however long that takes. In the state
+   * Replicate, the next entry wakes the replicator.
+   */
   private static boolean isIdle(Replicator replicator) {
-    return ((Collection<?>) CALLS.get(replicator)).isEmpty() && RETRY_TIMER.get(replicator) == null;
+    return STATE.getVolatile(replicator) != Replicator.State.Replicate
+        && ((Collection<?>) CALLS.get(replicator)).isEmpty()
+        && RETRY_TIMER.get(replicator) == null;
   }
 
   private static boolean hasStoppedHeartbeats(Replicator replicator) {

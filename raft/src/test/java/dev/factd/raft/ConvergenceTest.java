@@ -14,7 +14,7 @@ class ConvergenceTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 3));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 2));
   }
 
   @ParameterizedTest

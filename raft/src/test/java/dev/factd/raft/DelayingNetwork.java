@@ -29,6 +29,14 @@ final class DelayingNetwork implements Consumer<ReceivedFrame> {
     pausedLinks.putIfAbsent(link, new ArrayList<>());
   }
 
+  /** Delivers the frames that wait on {@code link}, or drops them as a broken connection does. */
+  synchronized void resumeLink(Link link, boolean shouldDrop) {
+    List<ReceivedFrame> queue = pausedLinks.remove(link);
+    if (queue != null && !shouldDrop) {
+      queue.forEach(ReceivedFrame::deliver);
+    }
+  }
+
   synchronized void resumeLinks() {
     pausedLinks.values().forEach(queue -> queue.forEach(ReceivedFrame::deliver));
     pausedLinks.clear();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Rounds of overlapping faults during writes and a membership change. The seed fixes the random
@@ -61,12 +62,9 @@ final class FaultSchedule {
     cluster.knownMembers = target;
     cluster.maxValueBytes = VALUE_BYTES;
     cluster.frameInterceptor = network;
-    cluster.settings =
-        cluster
-            .settings
-            .withMinimumSnapshotLogBytes(random.nextInt(20_000, 400_000))
-            .withCompactionIntervalMillis(random.nextBoolean() ? 10 : 1_000);
-    cluster.startNodes(0, 1, 2, 3, 4);
+    for (int nodeId : NODE_IDS) {
+      startNode(nodeId);
+    }
     waitForIdleConvergence();
   }
 
@@ -123,6 +121,11 @@ final class FaultSchedule {
         hasLearners ? nodeIds.subList(voterCount, nodeIds.size()) : List.of());
   }
 
+  private DelayingNetwork.Link chooseLink() {
+    return new DelayingNetwork.Link(
+        random.nextInt(NODE_IDS.size()), random.nextInt(NODE_IDS.size()), random.nextBoolean());
+  }
+
   private void injectFault(Fault fault, int nodeId) throws IOException {
     events.add(
         "%s: node %d, leader %s, mayLoseDisk %b"
@@ -164,6 +167,17 @@ final class FaultSchedule {
         cluster.wipeDisk(nodeId);
       }
     }
+    startNode(nodeId);
+  }
+
+  /** Different settings make a follower compact its log earlier or later than its leader. */
+  private void startNode(int nodeId) throws IOException {
+    cluster.settings =
+        cluster
+            .settings
+            .withMinimumSnapshotLogBytes(8_000L << random.nextInt(8))
+            .withSnapshotBytesPerSecond(8_000L << random.nextInt(8))
+            .withCompactionIntervalMillis(random.nextBoolean() ? 10 : 1_000);
     cluster.startNodes(nodeId);
   }
 
@@ -174,7 +188,17 @@ final class FaultSchedule {
 
   /** Appends on every node that takes itself for the leader. */
   private void runLoad(int stepCount, int appendsPerStep) throws InterruptedException {
+    int flappingLinkCount = random.nextBoolean() ? 0 : random.nextInt(30);
+    List<DelayingNetwork.Link> flappingLinks =
+        Stream.generate(this::chooseLink).limit(flappingLinkCount).toList();
     for (int step = 0; step < stepCount; step++) {
+      for (DelayingNetwork.Link link : flappingLinks) {
+        switch (random.nextInt(12)) {
+          case 0 -> network.pauseLink(link);
+          case 1 -> network.resumeLink(link, random.nextInt(8) == 0);
+          default -> {}
+        }
+      }
       for (int nodeId : NODE_IDS) {
         cluster.getNode(nodeId).group().changeMembers(target);
         for (int index = 0; index < appendsPerStep && cluster.getState(nodeId).isLeader; index++) {
