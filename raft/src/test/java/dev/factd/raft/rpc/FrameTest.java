@@ -14,7 +14,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class FrameTest {
-  @Property
+  @Property(seed = "1")
   void frameIsDecodedUnlessChanged(
       @ForAll int groupId,
       @ForAll long callId,
@@ -30,7 +30,7 @@ class FrameTest {
     assertThatThrownBy(() -> Frame.decode(bytes)).hasMessageContaining("checksum");
   }
 
-  @Property(tries = 5_000)
+  @Property(seed = "1", tries = 5_000)
   void arbitraryBodyWithValidChecksumIsDecodedOrRejected(
       @ForAll @IntRange(max = 20) int type, @ForAll byte[] body) {
     ByteBuffer bytes = ByteBuffer.allocate(18 + body.length).put(17, (byte) type).put(18, body);

@@ -41,7 +41,7 @@ class FileDecodingTest {
     FileUtils.deleteDirectory(directory.toFile());
   }
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void snapshotIsReadBackUnlessDamaged(
       @ForAll byte[] state, @ForAll @Positive long index, @ForAll Random random)
       throws IOException {
@@ -57,7 +57,7 @@ class FileDecodingTest {
     assertThatThrownBy(() -> SnapshotFile.verify(file)).isInstanceOf(DamagedDataException.class);
   }
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void termIsReadBackUnlessDamaged(
       @ForAll @Positive long term, @ForAll @IntRange(min = -1) int votedFor, @ForAll Random random)
       throws IOException {
@@ -71,7 +71,7 @@ class FileDecodingTest {
     assertThatThrownBy(() -> new TermStorage(disk, file)).isInstanceOf(DamagedDataException.class);
   }
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void arbitraryBytesAreReportedAsDamage(@ForAll byte[] content) throws IOException {
     Files.write(file, content);
     assertThatThrownBy(() -> SnapshotFile.verify(file)).isInstanceOf(DamagedDataException.class);

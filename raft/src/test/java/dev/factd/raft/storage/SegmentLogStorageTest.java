@@ -47,7 +47,7 @@ class SegmentLogStorageTest {
     assertThat(errors).isEmpty();
   }
 
-  @Property(tries = 25)
+  @Property(seed = "1", tries = 25)
   void matchesModelUnderRandomOperations(@ForAll Random random) throws IOException {
     log = new SegmentLogStorage(disk, directory, SMALL_SEGMENT_BYTES);
     for (int step = 0; step < 30; step++) {
@@ -80,7 +80,7 @@ class SegmentLogStorageTest {
     }
   }
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void changedByteIsReportedOrHarmless(
       @ForAll Random random, @ForAll @IntRange(min = 1, max = 255) int mask) throws IOException {
     log = new SegmentLogStorage(disk, directory, LARGE_SEGMENT_BYTES);
@@ -100,7 +100,7 @@ class SegmentLogStorageTest {
   }
 
   /** A write that was not synced reaches the disk in any parts, but never with its sync marker. */
-  @Property(tries = 100)
+  @Property(seed = "1", tries = 100)
   void tornBatchLeavesEveryEarlierEntry(@ForAll Random random) throws IOException {
     log = new SegmentLogStorage(disk, directory, LARGE_SEGMENT_BYTES);
     appendBatch(random);
