@@ -1,7 +1,10 @@
 package dev.factd.client;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.List;
@@ -16,6 +19,7 @@ final class PendingWrite {
   final CompletableFuture<WriteResponse> future = new CompletableFuture<>();
   final long deadlineNanos;
   final List<String> keys;
+  final ImmutableSet<String> conditionKeys;
   final int byteCount;
 
   /** Has its WriteId from the first attempt on. */
@@ -44,6 +48,8 @@ final class PendingWrite {
     this.byteCount = this.request.getSerializedSize();
     this.deadlineNanos = System.nanoTime() + timeoutNanos;
     this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
+    this.conditionKeys =
+        ImmutableSet.copyOf(Lists.transform(request.getConditionsList(), Condition::getKey));
   }
 
   /**

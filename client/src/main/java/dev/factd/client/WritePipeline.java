@@ -19,16 +19,15 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,22 +40,19 @@ final class WritePipeline implements Cluster.Listener {
   /** A slower write may wait for a deposed leader, so the topology is polled frequently. */
   private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long MAX_PENDING_BYTES = 256L << 20;
   private static final int MAX_MESSAGE_WRITE_COUNT = 1024;
 
-  /** Reserved for the WriteId. */
-  private static final int ID_BYTES = 64;
-
   private final Cluster cluster;
-  private final int maxPendingCount;
+  private final WriteAdmission admission;
   private final long clientId = new SecureRandom().nextLong() | 1;
   private final Queue<PendingWrite> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainQueued = new AtomicBoolean();
-  private final AtomicInteger pendingCount = new AtomicInteger();
-  private final AtomicLong pendingBytes = new AtomicLong();
 
   /** By sequence, in that order. */
   private final Map<Long, PendingWrite> writes = new LinkedHashMap<>();
+
+  /** Those that wait for an earlier write; see {@link WriteOverlaps#followsBlindWrite}. */
+  private final Set<PendingWrite> deferredWrites = new LinkedHashSet<>();
 
   private final Map<NodeConnection, WriteStream> streams = new HashMap<>();
   private final WriteOverlaps overlaps = new WriteOverlaps();
@@ -70,16 +66,13 @@ final class WritePipeline implements Cluster.Listener {
 
   WritePipeline(Cluster cluster, int maxPendingCount) {
     this.cluster = cluster;
-    this.maxPendingCount = maxPendingCount;
+    admission = new WriteAdmission(maxPendingCount);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
   }
 
   CompletableFuture<WriteResponse> submitWrite(WriteRequest request, long timeoutNanos) {
     PendingWrite write = new PendingWrite(request, timeoutNanos);
-    FactdException error = validateWrite(write);
-    if (error == null) {
-      error = reserveCapacity(write.byteCount);
-    }
+    FactdException error = admission.admitWrite(write);
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
@@ -105,39 +98,6 @@ final class WritePipeline implements Cluster.Listener {
     List.copyOf(writes.values()).forEach(write -> failWrite(write, Failures.createClosed()));
   }
 
-  private static @Nullable FactdException validateWrite(PendingWrite write) {
-    int byteCount = write.byteCount + ID_BYTES;
-    if (byteCount > Limits.MAX_REQUEST_BYTES) {
-      return Failures.createInvalidArgument(
-          "write has " + byteCount + " bytes; the limit is " + Limits.MAX_REQUEST_BYTES);
-    }
-    // An empty hold policy prefix is valid, and the server rejects other empty keys.
-    return write.keys.stream()
-        .filter(key -> !key.isEmpty())
-        .map(Failures::validateKey)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
-  }
-
-  private @Nullable FactdException reserveCapacity(int byteCount) {
-    boolean isCountExceeded = pendingCount.incrementAndGet() > maxPendingCount;
-    if (pendingBytes.addAndGet(byteCount) <= MAX_PENDING_BYTES && !isCountExceeded) {
-      return null;
-    }
-    releaseCapacity(byteCount);
-    return isCountExceeded
-        ? Failures.createQueueFull(maxPendingCount)
-        : new RetryableException(
-            ErrorCode.ERROR_CODE_OVERLOADED,
-            "unfinished writes exceed " + MAX_PENDING_BYTES + " bytes");
-  }
-
-  private void releaseCapacity(int byteCount) {
-    pendingCount.decrementAndGet();
-    pendingBytes.addAndGet(-byteCount);
-  }
-
   private void drainSubmissions() {
     if (cluster.isClosed()) {
       failSubmissions();
@@ -157,7 +117,7 @@ final class WritePipeline implements Cluster.Listener {
   private void failSubmissions() {
     isDrainQueued.set(false);
     for (PendingWrite write = submissions.poll(); write != null; write = submissions.poll()) {
-      releaseCapacity(write.byteCount);
+      admission.releaseCapacity(write.byteCount);
       write.future.completeExceptionally(Failures.createClosed());
     }
   }
@@ -170,6 +130,7 @@ final class WritePipeline implements Cluster.Listener {
 
   private void unregisterWrite(PendingWrite write, boolean isOutcomeUnknown) {
     writes.remove(write.sequence);
+    deferredWrites.remove(write);
     overlaps.removeWrite(write, isOutcomeUnknown);
   }
 
@@ -181,6 +142,11 @@ final class WritePipeline implements Cluster.Listener {
     if (node == null) {
       return;
     }
+    if (overlaps.followsBlindWrite(write)) {
+      deferredWrites.add(write);
+      return;
+    }
+    deferredWrites.remove(write);
     if (!write.request.hasId()) {
       write.request =
           write.request.toBuilder()
@@ -196,6 +162,13 @@ final class WritePipeline implements Cluster.Listener {
     write.sentNanos = nowNanos;
     write.unresolvedAttemptCount++;
     streams.computeIfAbsent(node, WriteStream::new).addWrite(write.request);
+  }
+
+  private void sendDeferredWrites() {
+    for (PendingWrite write : List.copyOf(deferredWrites)) {
+      sendWrite(write, chooseNode(null), System.nanoTime());
+    }
+    streams.values().forEach(WriteStream::flush);
   }
 
   private boolean tick() {
@@ -243,38 +216,33 @@ final class WritePipeline implements Cluster.Listener {
     switch (response.getOutcome()) {
       case WRITE_OUTCOME_APPLIED, WRITE_OUTCOME_CONDITION_FAILED -> {
         unregisterWrite(write, false);
-        releaseCapacity(write.byteCount);
+        admission.releaseCapacity(write.byteCount);
         write.future.complete(response);
       }
       case WRITE_OUTCOME_HISTORY_EXPIRED -> {
         write.unresolvedAttemptCount--;
         reissueWrite(write);
       }
-      case WRITE_OUTCOME_HASH_COLLISION -> {
-        write.unresolvedAttemptCount--;
-        failWrite(
-            write,
-            new PermanentException(
-                ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-                "key '"
-                    + write.keys.get(response.getFailedIndex())
-                    + "' has the same 64-bit hash as another stored key"));
-      }
-      case WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES -> {
-        write.unresolvedAttemptCount--;
-        failWrite(
-            write,
-            new PermanentException(
-                ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-                "the write would exceed the limit of "
-                    + Limits.MAX_HOLD_POLICY_COUNT
-                    + " hold policies"));
-      }
+      case WRITE_OUTCOME_HASH_COLLISION ->
+          rejectWrite(
+              write,
+              "key '%s' has the same 64-bit hash as another stored key"
+                  .formatted(write.keys.get(response.getFailedIndex())));
+      case WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES ->
+          rejectWrite(
+              write,
+              "the write would exceed the limit of %s hold policies"
+                  .formatted(Limits.MAX_HOLD_POLICY_COUNT));
       case WRITE_OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
           failWrite(
               write,
               new UnknownOutcomeException("unrecognized outcome " + response.getOutcomeValue()));
     }
+  }
+
+  private void rejectWrite(PendingWrite write, String message) {
+    write.unresolvedAttemptCount--;
+    failWrite(write, new PermanentException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, message));
   }
 
   /** A new id would defeat deduplication of an applied attempt, or overtake a later write. */
@@ -310,7 +278,7 @@ final class WritePipeline implements Cluster.Listener {
   private void failWrite(PendingWrite write, FactdException error) {
     boolean isOutcomeUnknown = write.unresolvedAttemptCount > 0;
     unregisterWrite(write, isOutcomeUnknown);
-    releaseCapacity(write.byteCount);
+    admission.releaseCapacity(write.byteCount);
     write.future.completeExceptionally(
         isOutcomeUnknown
             ? new UnknownOutcomeException("the write may have been applied: " + error.getMessage())
@@ -353,6 +321,7 @@ final class WritePipeline implements Cluster.Listener {
           handleResponse(write, getNode(), response);
         }
       }
+      sendDeferredWrites();
     }
 
     @Override

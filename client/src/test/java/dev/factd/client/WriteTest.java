@@ -158,6 +158,32 @@ class WriteTest extends ClientTestBase {
     assertThat(getId(cluster.writes.takeExchange()).getOverlapsEarlierWrite()).isTrue();
   }
 
+  /** Otherwise its condition would miss the put, and the server would drop the put as older. */
+  @Test
+  void compareAndSetDoesNotOvertakeARetriedPutOfItsKey() throws Exception {
+    AsyncFactdClient client = connectPinnedClient().async();
+    var unused = client.put("key", VALUE);
+    var put = cluster.writes.takeExchange();
+    unused = client.compareAndSet("key", 0, VALUE);
+    respond(put, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
+
+    var retry = cluster.writes.takeExchange();
+    assertThat(retry.request()).isEqualTo(put.request());
+    respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    assertThat(cluster.writes.takeExchange().request().getRequests(0).getConditionsList())
+        .hasSize(1);
+  }
+
+  @Test
+  void compareAndSetDoesNotWaitForAnotherOfItsKey() throws Exception {
+    AsyncFactdClient client = connectPinnedClient().async();
+    var first = client.compareAndSet("key", 0, VALUE);
+    cluster.writes.takeExchange();
+    var unused = client.compareAndSet("key", 0, VALUE);
+    assertThat(getId(cluster.writes.takeExchange()).getSequence()).isEqualTo(FIRST_SEQUENCE + 1);
+    assertThat(first).isNotDone();
+  }
+
   @Test
   void oversizedWriteIsRejected() {
     assertThatThrownBy(() -> connectClient().put("key", ByteString.copyFrom(new byte[9 << 20])))
