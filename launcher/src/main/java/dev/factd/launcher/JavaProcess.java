@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * A child JVM with the current java binary and class path. Unless it is detached, it ends when this
  * JVM ends. Thread-safe.
  */
 public final class JavaProcess implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final int LOG_TAIL_BYTES = 4096;
 
   /** A paused child cannot notice its parent's exit, so a shutdown hook kills it. */
@@ -165,10 +168,15 @@ public final class JavaProcess implements AutoCloseable {
     }
   }
 
-  /** Sends SIGSTOP. Does nothing if the process has exited. */
+  /** Sends SIGSTOP, and waits until it takes effect. Does nothing if the process has exited. */
   public void pause() throws IOException {
     sendSignal("STOP");
     isPaused = true;
+    // A thread first finishes its system call. The timeout covers a concurrent resume.
+    long startNanos = System.nanoTime();
+    while (hasRunningThread() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
   }
 
   /** Sends SIGCONT. Does nothing if the process has exited. */
@@ -220,6 +228,25 @@ public final class JavaProcess implements AutoCloseable {
     Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid()).start();
     if (kill.onExit().join().exitValue() != 0 && process.isAlive()) {
       throw new IOException("Cannot send SIG" + signal + " to process " + getPid());
+    }
+  }
+
+  /** Returns false after the exit, and on a system without /proc. */
+  private boolean hasRunningThread() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + getPid() + "/task"))) {
+      return threads.anyMatch(JavaProcess::isThreadRunning);
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private static boolean isThreadRunning(Path threadDirectory) {
+    try {
+      // The state follows the thread's name in parentheses.
+      String fields = Files.readString(threadDirectory.resolve("stat"));
+      return "RSD".indexOf(fields.charAt(fields.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,18 @@ class JavaProcessTest {
     static void main(String[] arguments) throws IOException, InterruptedException {
       Files.writeString(Path.of(arguments[0]), Long.toString(ProcessHandle.current().pid()));
       Thread.sleep(Duration.ofMinutes(5));
+    }
+  }
+
+  /** Grows and truncates a file in long system calls. */
+  static final class WriteMain {
+    static void main(String[] arguments) throws IOException {
+      ByteBuffer buffer = ByteBuffer.allocateDirect(32 << 20);
+      try (FileChannel file = FileChannel.open(Path.of(arguments[0]), StandardOpenOption.WRITE)) {
+        while (true) {
+          file.truncate(0).write(buffer.clear());
+        }
+      }
     }
   }
 
@@ -60,6 +75,24 @@ class JavaProcessTest {
       process.resume();
       assertThat(process.waitForExit(TIMEOUT)).isTrue();
       assertThat(process.getExitCode()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void pauseReturnsAfterTheLastWrite() throws Exception {
+    Path file = Files.createFile(directory.resolve("data"));
+    try (JavaProcess process =
+        JavaProcess.builder(WriteMain.class.getName(), directory.resolve("write.log"))
+            .addArguments(file.toString())
+            .start()) {
+      await().atMost(TIMEOUT).until(() -> Files.size(file) > 0);
+      for (int attempt = 0; attempt < 10; attempt++) {
+        process.pause();
+        long byteCount = Files.size(file);
+        Thread.sleep(50);
+        assertThat(Files.size(file)).isEqualTo(byteCount);
+        process.resume();
+      }
     }
   }
 
