@@ -51,6 +51,19 @@ Both appear only when all nodes restart after the founders have gone. `Membershi
   log now does the same, and `Rejoin` states the requirement.
 - **The simulation hung at 10 nodes**, in its own partition fault: a loop continued with probability 0.1 for each node.
 
+## An outgoing voter with the longest log
+
+In seed 11593629 node 2 began to remove node 0 from a shard. Node 0 won a term in the joint configuration, committed it, appended the
+configuration without itself, and stepped down before node 2 had that entry. Node 2 still needed its vote and had the shorter log, and
+node 0 no longer campaigned. `VoterChangeTest` shows the same stall for the root group, and for three and five replicas while one and two of
+the new voters are down. With two replicas, the new voters alone are a majority of the old ones.
+
+| Option | Verdict |
+| --- | --- |
+| The removed voter campaigns until its removal commits | Surveys ask only voters, so it could count a vote that a wiped voter has forgotten. SOFAJRaft also refuses it in `preVote` and `electSelf`. |
+| An outgoing voter does not campaign in the joint configuration | It can still have the longest log, if the leader crashes before its own write. |
+| **The removed voter votes for any log that has the joint entry** | Chosen. Its removal proves that entry committed, and with it a candidate needs a majority of the new voters too. |
+
 ## Results
 
 The graph of `fulwood-small.json` (2.5 million facts) at 6,000 lookups a second, with a storm during each change. Other jobs

@@ -122,6 +122,35 @@ A process that was started with `--force-members` ignores the position for every
 partly copied replica, and gets each reply from a real `Rejoin` in place of a fixed state. It no longer asserts that no higher term is adopted and that
 no members are forced. The empty replica now starts in term 0, so it must adopt one, and the simulation's host still throws if members are forced.
 
+## Old voters that forgot their replacement
+
+In seed 11233398 a shard's voters had changed from A, B, C to A, B, D, while A lagged. The layout did not yet have the position. C was wiped
+and B got an old disk, so A, B and C completed a survey and overwrote what only D had. That is one lost disk among three voters, which P1
+covers, and the layout named D all along.
+
+The root group had the same fault, which no seed had found. There it outlasts the change: with A cut off, `factd node remove` reported C as
+removed. C, wiped and started again as a founder, and B with an empty disk then elected A. `VoterChangeTest` scripts both.
+
+| Group | Option | Verdict |
+| --- | --- | --- |
+| Both | Let the injector count a crashed node as damaged | It would hide the seed and leave both faults. |
+| Shard | Always survey the target | Any restart would wait for a dead destination. |
+| Shard | **Survey the target if most voters are not restored** | Chosen. A majority of the old voters has stored a committed change, so only such a majority can forget it. |
+| Shard | Survey abandoned targets too | They are usually dead, and delete their replicas when the move ends, so the wait might never end. |
+| Root | Survey all learners if most voters are not restored | A restart of the cluster would need every node, and A has never heard of D. |
+| Root | **Remove a voter only once the remaining ones report the addition from their own logs** | Chosen. The heartbeat's layout generation is no evidence: in the seed, A had the layout from its peers before its log had the change. |
+
+The root rule exempts voters that are dead or leaving, or two lost hosts could never be replaced. Such a node, a removed one that runs again
+under its id, and a lost disk can still form the old cluster, and no reply distinguishes it from the real one. `docs/guarantees.md` says so.
+
+Three more gaps were found by reading. Each needs only one lost disk.
+
+| Gap | Fix |
+| --- | --- |
+| A survey asks the newest log's voters. A removed voter that lacks its removal can campaign, hold a forgotten vote, and get the last one from a voter that lags too. | The survey fences the voters that a restored reply still names. It misses one that no reply names, which needs a voter that lags behind both its addition and its removal, and a request delayed through the whole restart. |
+| A leader that has appended its own removal can commit with a forgotten acknowledgement. | It appends nothing after that entry. |
+| A wiped node copies the root log up to where it was the only voter, restarts, and asks nobody. | It also surveys the layout's voters. |
+
 ## Overrides
 
 `isDiskTrusted` sets the floor to the local term and skips the surveys. `survivors` runs the surveys among

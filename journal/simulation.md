@@ -112,8 +112,21 @@ The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores ru
 | 4258731 | A joining node waits for ever for a removed voter | A survey never asks a restored voter again, so it never learns of the removal. Fixed; see rejoin.md. |
 | 5036571 | P1: two entries at one index | The injector emptied two founders' disks at once, because it took the first, crashed and no longer a voter, as caught up. The injector is unchanged; the empty voters now wait for the learners. |
 | 8450844 | A deleted fact came back | A deposed leader's reply completed a define whose copy for the next term was still queued. Fixed; see [late-attempts.md](late-attempts.md#definitions). |
-| 9265824, 9720632 | A scan listed a deleted fact as STALE | A lookup first logs the fact's root row, and a scan did not. It now does so for its page. A fact that a redefinition creates is in no page until it is logged, so a scan can still omit it; that needs a wait for `StaleFinder`. |
-| 11233398 | P1: two entries at one index | Beyond P1. Node 2 was wiped just after it had left the voters, so the injector took it as caught up, and gave node 1 an old disk 65 ms later. Node 0 lagged behind the change. The injector is unchanged. |
-| 11593629 | A shard with one replica has no leader during its move from node 0 to node 2 | Open. Node 2 led, then node 0, which stepped down. The guess: node 0 appended the configuration without itself and so no longer campaigns, while node 2 lacks that entry and needs its vote. Raft lets such a node campaign until the entry commits; SOFAJRaft's pre-vote and the simulated Raft do not. |
+| 9265824, 9720632 | A scan listed a deleted fact as STALE | A lookup first logs the fact's root row, and a scan did not. It now does so for its page. A fact that a redefinition creates is in no page until it is logged, so a scan could still omit it; see [below](#a-scan-that-omits-a-fact). |
+| 11233398 | P1: two entries at one index | Node 2 was wiped just after it had left a shard's voters, node 1 got an old disk 65 ms later, and node 0 lagged behind the change. First judged beyond P1, wrongly: one of three voters had lost data. Fixed, with the injector unchanged; see [rejoin.md](rejoin.md#old-voters-that-forgot-their-replacement). |
+| 11593629 | A shard with one replica has no leader during its move | The outgoing voter had the longest log and could not campaign. Fixed; see [placement.md](placement.md#an-outgoing-voter-with-the-longest-log). |
 
 The other 34 seeds of `aaab202` stalled because of the first fix for 3112614, which has been replaced.
+
+## A scan that omits a fact
+
+A redefinition of an absent fact is in no page until the shard has logged it. The oracle now checks that a scan lists every fact that must
+exist. With the bug present, 4,000 seeds passed that check, and so did five drafts of a scenario test. The wrong guess was that any scan
+directly after the write would do. But the write is acknowledged only after the shard's leader has checked the key for a collision, which logs
+the fact. The bug needs that entry to be lost with its leader, and a scan before the next leader has read the root rows. `LaggingLeaderTest` does that.
+
+| Option | Verdict |
+| --- | --- |
+| Log the root rows in each page's hash range | Not built. It needs no wait, but each shard's scan would read the rows of all shards. |
+| Wait until `StaleFinder` has processed the revision | Not built. A scan would wait for every storm, and for a new leader's whole index. |
+| **Wait only until it has passed the earlier deletes and redefinitions** | Chosen. It also replaces the check of each page's own facts. |
