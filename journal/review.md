@@ -146,7 +146,6 @@ tables in `core`. About 90 malformed HTTP requests and commands went to a local 
 Left:
 
 - Keys without a common prefix, such as UUIDs, can fill a shard's dictionary. Later function names are then stored in each record.
-- `cluster stop` returns when a node has lost its command line, a moment before its ports are closed.
 - `node wait` has no overall timeout.
 
 ### Rolling upgrade from 0.1.0
@@ -168,3 +167,44 @@ The violations that were printed were all `P3_COMMIT`. The cause is inferred fro
 51633d7 no index is reserved beside an old node. A backup that 05bdbc0 took was restored and served by 995f934. A downgrade was not tried.
 
 Unpacking a release over the old one would leave both sets of jars on the class path, so `docs/install.md` now has the steps. They were not run under systemd.
+
+## The SDKs, the command, the benchmark and the tests
+
+A sixth review, independent of the code's authors, covered the main code of `client`, `worker`, `server`, `cli`, `bench` and `launcher`, the system tests,
+most of the client's tests, and every change in 05bdbc0..074f883. It looked for bugs first, and then for repeated logic, dead code and files with two jobs.
+
+| Bug | Evidence | Fix |
+| --- | --- | --- |
+| The SDK skipped notices and then acknowledged past them (P4), also in `watch` and over HTTP. When a stream ended, `removeIf` dropped its queued batches, but `LinkedBlockingQueue` releases its lock after every 64 elements, so the consumer could take a batch from behind the gap. | `NoticeConsumerTest` received 486, 1,655 and 2,562 of 100,000 notices. | No batch of an ended stream is delivered. `factd verify` now has a slow subscriber. |
+| A compare-and-set overtook the same client's retried put or delete of that key. Its condition missed that write, and the server then dropped the write as the older one: a lost update. | `WriteTest` failed. | A conditional write waits for those writes. Serializing all overlapping conditional writes was rejected, because their holds add up. A rule in the state machine was rejected, because old nodes would apply the same log differently. |
+| A write whose token was revoked while it was in flight was reported as denied, and was applied. | `GrpcServerTest` failed. | Its outcome is UNKNOWN. |
+| A client whose known nodes had all been replaced never tried its configured endpoints again. | `FactdClientTest` failed. | It does when no known node is connected. |
+| `watch --subscription X --from-current-state` failed for a subscription with a prefix, and created a durable one for an unknown name. | `CommandsTest` failed. | It uses the stored prefix, and creates nothing. |
+| JSON output had an empty `value` for an absent record and for a scanned fact that is not VALID. | Reading | The field is omitted, by one mapping for HTTP and the command. |
+| `cluster stop` returned when a node had lost its command line, before its ports were closed. | With a pre-touched heap of 6 GiB, the port was open after 5 of 5 stops, and now after none. `ClusterCommandTest` asserts it, but was not shown to fail with the default heap. | It waits until the ports are closed. |
+
+| Restructuring | Check |
+| --- | --- |
+| `CoalescedTask` replaces 11 copies of "set a flag, queue a task, clear the flag". `LeaseReads` keeps its flag, which is per lease. | Simulation seeds 1 to 300 ran the same 14,949,962 events. |
+| `StatusReader` and `SubscriptionCalls` left `Node`, `Heartbeats` and `MessageRouter` left `Member`, and `ReplicaStatuses` left `RootReplica`. | The same event counts |
+| The command and the benchmark share `Leaders`. The factd and PostgreSQL benchmarks share their key selection. | Their tests |
+
+A count of every declared name found no dead code, and every test has an assertion. `duplicates` reported 240 pairs, of which 238 match only in shape.
+
+These assumptions were read against grpc-java 1.88.0-SNAPSHOT. The project uses 1.85.1.
+
+| Assumption | What the source says |
+| --- | --- |
+| A header that is added later, such as the cluster's id, is sent. | The attaching interceptor merges its `Metadata` at the start of each call. |
+| A fixed flow-control window stays fixed. | `flowControlWindow` turns off automatic tuning and its pings. |
+| Sending on a stream that the server has ended does not throw. | `sendMessage` throws only after the caller's own cancel or half-close, which `NodeStream` excludes. |
+| No response is lost before an error. | Trailers are delivered after all earlier messages. |
+| The server's budget counts unread responses. | The close handler runs only after the last write has completed. |
+| Cancelled calls do not end a connection. | The limit on RST_STREAM frames is off by default. |
+| RESOURCE_EXHAUSTED means "not applied". | ENHANCE_YOUR_CALM also maps to it, for calls in flight. It needs too many pings or 10,000 queued control frames. Left. |
+
+Left:
+
+- A compare-and-set that is delayed can be overtaken by the same client's later put. Its condition then fails, which is linearizable.
+- `bench`, `verify` and `credentials generate` have no `--json`. `hold set` accepts more than 16 s.
+- The SDK does not reject unpaired surrogates in a condition's key, a subscription's name or a function's name.
