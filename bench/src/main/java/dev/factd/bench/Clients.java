@@ -1,11 +1,14 @@
 package dev.factd.bench;
 
+import dev.factd.bench.graph.Family;
 import dev.factd.checker.history.Event;
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How every process of a run uses the SDK. */
 public final class Clients {
@@ -30,7 +33,44 @@ public final class Clients {
     return "bench-" + subscriber;
   }
 
-  public static Event.NoticeKind getNoticeKind(Notice notice) {
+  /** Describes a lookup that has just ended. {@code answer} is null if the call failed. */
+  public static Event.Lookup toHistoryLookup(
+      @Nullable LookupResult answer,
+      Family family,
+      int fact,
+      int node,
+      long startNanos,
+      long knownRevision,
+      long knownVersion) {
+    long endNanos = System.nanoTime();
+    // The default instance has the status REFUSED.
+    LookupResult result = answer == null ? LookupResult.getDefaultInstance() : answer;
+    Event.Status status = toHistoryStatus(result.getStatus());
+    long digest = status == Event.Status.VALID ? family.decodeDigest(result.getValue()) : 0;
+    return new Event.Lookup(
+        fact,
+        node,
+        startNanos,
+        endNanos,
+        status,
+        result.getVersion(),
+        digest,
+        knownRevision,
+        knownVersion);
+  }
+
+  public static Event.Notice toHistoryNotice(
+      Notice notice, int fact, int subscriber, long receiveNanos) {
+    return new Event.Notice(
+        fact,
+        subscriber,
+        receiveNanos,
+        notice.getVersion(),
+        notice.getRevision(),
+        getNoticeKind(notice));
+  }
+
+  private static Event.NoticeKind getNoticeKind(Notice notice) {
     if (notice.getIsDeleted()) {
       return Event.NoticeKind.DELETED;
     }

@@ -114,21 +114,9 @@ final class LookupClient implements AutoCloseable {
       @Nullable LookupResult answer,
       long knownRevision,
       long knownVersion) {
-    long endNanos = System.nanoTime();
-    // The default instance has the status REFUSED.
-    LookupResult result = answer == null ? LookupResult.getDefaultInstance() : answer;
-    Event.Status status = Clients.toHistoryStatus(result.getStatus());
     Event.Lookup lookup =
-        new Event.Lookup(
-            fact,
-            Event.ANY_NODE,
-            startNanos,
-            endNanos,
-            status,
-            result.getVersion(),
-            status == Event.Status.VALID ? family.decodeDigest(result.getValue()) : 0,
-            knownRevision,
-            knownVersion);
+        Clients.toHistoryLookup(
+            answer, family, fact, Event.ANY_NODE, startNanos, knownRevision, knownVersion);
     history.append(lookup);
     return lookup;
   }

@@ -86,14 +86,7 @@ final class SubscriberHandler implements RoleHandler {
       long version = notice.getVersion();
       facts[index] = fact;
       versions[index] = version;
-      events.add(
-          new Event.Notice(
-              fact,
-              subscriber,
-              receiveNanos,
-              version,
-              notice.getRevision(),
-              Clients.getNoticeKind(notice)));
+      events.add(Clients.toHistoryNotice(notice, fact, subscriber, receiveNanos));
       if (isMeasuring) {
         samples.append(
             new NoticeSample(

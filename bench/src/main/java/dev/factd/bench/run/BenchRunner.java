@@ -90,7 +90,8 @@ public final class BenchRunner {
       Optional<ClusterProgress> progress = waitUntilConverged();
       figures.put(
           "election_count", progress.map(end -> end.sumTerms() - startTermSum).orElse(null));
-      isConverged = progress.isPresent();
+      run.getMeasurements().timeouts.forEach(figures.putArray("timeouts")::add);
+      isConverged = progress.isPresent() && run.getMeasurements().timeouts.isEmpty();
       isConverged &= FinalStateReader.recordFinalState(run);
       putResourceUsage();
       if (run.getOptions().checksOnWorkers) {

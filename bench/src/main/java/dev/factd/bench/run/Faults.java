@@ -194,7 +194,8 @@ public final class Faults {
     run.getParticipants().restartProcess(role, index);
   }
 
-  private void recordFault(FaultKind kind, int target, long startNanos) {
+  /** Adds a fault that ends now to the history. */
+  public void recordFault(FaultKind kind, int target, long startNanos) {
     run.getHistory().append(new Event.Fault(kind, target, startNanos, System.nanoTime()));
   }
 }

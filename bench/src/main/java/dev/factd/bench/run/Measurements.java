@@ -5,8 +5,10 @@ import dev.factd.bench.workload.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the coordinator observes during the measurement. Any thread may add to it. */
@@ -58,4 +60,7 @@ public final class Measurements {
 
   /** Faults on processes that this run does not control. */
   public final Queue<Event> skippedEvents = new ConcurrentLinkedQueue<>();
+
+  /** Describes each rejoin or membership change that timed out. Any fails the run. */
+  public final Set<String> timeouts = new CopyOnWriteArraySet<>();
 }

@@ -208,12 +208,12 @@ final class FaultInjector {
     damaged.restart();
     waitUntilListening(damaged);
     Thread.sleep(duration.plusSeconds(2));
-    recordFault(FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, blockedNanos);
+    faults.recordFault(FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, blockedNanos);
     for (int nodeId : pausedIds) {
-      recordFault(FaultKind.NODE_PAUSE, nodeId, startNanos);
+      faults.recordFault(FaultKind.NODE_PAUSE, nodeId, startNanos);
       run.getCluster().getNode(nodeId).resume();
     }
-    recordFault(FaultKind.DISK_LOSS, damaged.getId(), startNanos);
+    faults.recordFault(FaultKind.DISK_LOSS, damaged.getId(), startNanos);
     waitForRejoin(List.of(damaged), startNanos);
     partition.get();
   }
@@ -257,7 +257,7 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
       node.restart();
-      recordFault(kind, node.getId(), startNanos);
+      faults.recordFault(kind, node.getId(), startNanos);
     }
     waitForRejoin(nodes, startNanos);
   }
@@ -266,10 +266,6 @@ final class FaultInjector {
     nodes.forEach(node -> faults.forbidExit(node.getId()));
     faults.recordRejoin(
         type.toString(), listIds(nodes), new Interval(startNanos, System.nanoTime()));
-  }
-
-  private void recordFault(FaultKind kind, int target, long startNanos) {
-    run.getHistory().append(new Event.Fault(kind, target, startNanos, System.nanoTime()));
   }
 
   private static List<Integer> listIds(List<LocalNode> nodes) {

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -46,7 +45,6 @@ final class FaultScheduler {
   // The members that have a saved data directory.
   private final List<LocalNode> targets = new CopyOnWriteArrayList<>();
   private final Set<LocalNode> faultyNodes = ConcurrentHashMap.newKeySet();
-  private final Set<String> timeouts = new CopyOnWriteArraySet<>();
 
   FaultScheduler(List<FaultType> types) {
     this.types = types;
@@ -55,11 +53,6 @@ final class FaultScheduler {
   /** The faults that have ended and whose preconditions held. */
   Multiset<FaultType> getInjectedFaults() {
     return injectedFaults;
-  }
-
-  /** Describes each rejoin or membership change that timed out. No fault starts after the first. */
-  Set<String> getTimeouts() {
-    return timeouts;
   }
 
   /** Returns when the last fault has ended, and every node is ready or has timed out. */
@@ -79,7 +72,7 @@ final class FaultScheduler {
         permit.acquire();
       }
       Thread.sleep(random.nextLong(MAX_GAP_MILLIS));
-      if (!timeouts.isEmpty()
+      if (!run.getMeasurements().timeouts.isEmpty()
           || (drawCount >= MIN_DRAW_COUNT && System.nanoTime() >= run.getWindow().endNanos())) {
         break;
       }
@@ -95,7 +88,7 @@ final class FaultScheduler {
     runAndRecordTimeout(run, _ -> run.getCluster().waitUntilReady(READY_TIMEOUT));
   }
 
-  /** An exception would end the run before its history is complete and checked. */
+  /** No fault starts after a timeout. An exception would end the run before its check. */
   private void runAndRecordTimeout(Run run, RunAction action) throws Exception {
     try {
       action.runAction(run);
@@ -104,7 +97,7 @@ final class FaultScheduler {
         throw e;
       }
       run.printProgress("timeout: %s", timeout.getMessage());
-      timeouts.add(String.valueOf(timeout.getMessage()));
+      run.getMeasurements().timeouts.add(String.valueOf(timeout.getMessage()));
     }
   }
 

@@ -11,7 +11,6 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.client.UnknownOutcomeException;
 import dev.factd.launcher.LocalNode;
-import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
@@ -47,25 +46,10 @@ final class PinnedClient implements AutoCloseable {
         client
             .async()
             .lookup(family.getKey(fact))
-            // The default instance has the status REFUSED.
-            .exceptionally(_ -> LookupResult.getDefaultInstance())
-            .thenAccept(
-                result -> {
-                  Event.Status status = Clients.toHistoryStatus(result.getStatus());
-                  long digest =
-                      status == Event.Status.VALID ? family.decodeDigest(result.getValue()) : 0;
-                  history.append(
-                      new Event.Lookup(
-                          fact,
-                          nodeId,
-                          startNanos,
-                          System.nanoTime(),
-                          status,
-                          result.getVersion(),
-                          digest,
-                          0,
-                          0));
-                });
+            .handle(
+                (result, _) ->
+                    Clients.toHistoryLookup(result, family, fact, nodeId, startNanos, 0, 0))
+            .thenAccept(history::append);
   }
 
   void startEvidenceRead(int evidence) {

@@ -5,7 +5,6 @@ import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.run.RunAction;
-import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
@@ -127,15 +126,7 @@ final class PinnedTraffic {
 
   private void rereadFact(Notice notice) {
     int fact = graph.parseId(notice.getKey());
-    run.getHistory()
-        .append(
-            new Event.Notice(
-                fact,
-                SUBSCRIBER,
-                System.nanoTime(),
-                notice.getVersion(),
-                notice.getRevision(),
-                Clients.getNoticeKind(notice)));
+    run.getHistory().append(Clients.toHistoryNotice(notice, fact, SUBSCRIBER, System.nanoTime()));
     clients.forEach(client -> client.startLookup(fact));
   }
 

@@ -1,6 +1,6 @@
 package dev.factd.bench.verify;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.report.Report;
@@ -123,11 +123,8 @@ public final class VerifyCommand implements Callable<Integer> {
       return 1;
     }
     putFaultCounts(report.json(), workload, scheduler.getInjectedFaults());
-    ArrayNode timeouts = report.json().putArray("timeouts");
-    for (String timeout : scheduler.getTimeouts()) {
-      output.printf("Seed %d failed: %s%n", seed, timeout);
-      timeouts.add(timeout);
-      report.json().put("converged", false);
+    for (JsonNode timeout : report.json().path("timeouts")) {
+      output.printf("Seed %d failed: %s%n", seed, timeout.asText());
     }
     output.print(report.formatSummary());
     output.printf(

@@ -73,6 +73,7 @@ class VerifyTest {
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
     assertThat(report.at("/timeouts/0").asText()).contains("did not become ready after kill_node");
     assertThat(report.get("converged").asBoolean()).isFalse();
+    assertThat(directory).isDirectoryRecursivelyContaining("glob:**/node-0.log");
     assertThat(report.get("checked_operation_count").asLong()).isPositive();
     assertThat(report.get("violation_count").asLong()).isZero();
   }
