@@ -247,7 +247,7 @@ final class RaftNode extends NodeImpl {
 
   @Override
   public Message handleRequestVoteRequest(RequestVoteRequest request) {
-    return super.handleRequestVoteRequest(ignoreEntriesAfterRemoval(request));
+    return super.handleRequestVoteRequest(VoteRequests.ignoreEntriesAfterRemoval(request, this));
   }
 
   /**
@@ -256,7 +256,8 @@ final class RaftNode extends NodeImpl {
    */
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    Message response = super.handlePreVoteRequest(ignoreEntriesAfterRemoval(request));
+    Message response =
+        super.handlePreVoteRequest(VoteRequests.ignoreEntriesAfterRemoval(request, this));
     if (!(response instanceof RequestVoteResponse vote) || vote.getGranted()) {
       return response;
     }
@@ -284,52 +285,14 @@ final class RaftNode extends NodeImpl {
     invokeMethod(this, "handleVoteTimeout");
   }
 
-  /**
-   * A voter whose log holds its own removal does not campaign, but a candidate that is still in the
-   * joint configuration needs its vote. So a log that reaches the joint entry counts as equal to
-   * this node's. That entry is committed, and any later commit has a majority of the new voters,
-   * which the candidate needs too.
-   */
-  private RequestVoteRequest ignoreEntriesAfterRemoval(RequestVoteRequest request) {
-    LogId jointEntry = findLastEntryAsVoter();
-    LogId candidateEntry = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
-    LogId lastEntry = getLogManager().getLastLogId(false);
-    return jointEntry == null
-            || candidateEntry.compareTo(jointEntry) < 0
-            || candidateEntry.compareTo(lastEntry) >= 0
-        ? request
-        : request.toBuilder()
-            .setLastLogIndex(lastEntry.getIndex())
-            .setLastLogTerm(lastEntry.getTerm())
-            .build();
-  }
-
-  /** Returns null if this node is a voter, or has applied its removal, or never was one. */
-  private @Nullable LogId findLastEntryAsVoter() {
+  /** Returns the last configuration in the log. */
+  ConfigurationEntry readConfiguration() {
     readLock.lock();
     try {
-      ConfigurationEntry configuration = readConfiguration();
-      if (configuration.contains(getServerId())) {
-        return null;
-      }
-      while (!configuration.contains(getServerId())) {
-        long previousIndex = configuration.getId().getIndex() - 1;
-        if (previousIndex < getFsmCaller().getLastAppliedIndex()) {
-          return null;
-        }
-        configuration = getLogManager().getConfiguration(previousIndex);
-      }
-      return configuration.getId();
-    } catch (IllegalArgumentException _) {
-      // A snapshot has replaced the log meanwhile.
-      return null;
+      return (ConfigurationEntry) CONFIGURATION.get(this);
     } finally {
       readLock.unlock();
     }
-  }
-
-  private ConfigurationEntry readConfiguration() {
-    return (ConfigurationEntry) CONFIGURATION.get(this);
   }
 
   private long readTerm() {

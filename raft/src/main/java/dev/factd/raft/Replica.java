@@ -94,8 +94,7 @@ final class Replica {
     }
     if (hasOtherVoter(context, definition)) {
       // An old or partly copied log may end where this node was the only voter. SOFAJRaft would
-      // then
-      // elect it without a request that the RPC client could drop.
+      // then elect it without a request that the RPC client could drop.
       storage
           .terms()
           .restrictVotes(

@@ -29,8 +29,11 @@ final class ReplicatorMonitor {
   private static final VarHandle HEARTBEAT_CALL = findField(Replicator.class, "heartbeatInFly");
   private static final VarHandle HEARTBEAT_TIMER = findField(Replicator.class, "heartbeatTimer");
 
-  /** The time that a pool thread gets to send a heartbeat after its timer has expired. */
-  private static final int MAX_HEARTBEAT_DELAY_MILLIS = ElectionTrigger.TIMEOUT_MILLIS;
+  /**
+   * The time that a pool thread gets to send a heartbeat after its timer has expired. A slower one
+   * doubles the heartbeats until the term ends.
+   */
+  private static final int MAX_HEARTBEAT_DELAY_MILLIS = 5_000;
 
   private ReplicatorMonitor() {}
 

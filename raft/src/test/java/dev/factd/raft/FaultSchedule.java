@@ -48,7 +48,6 @@ final class FaultSchedule {
 
   private Members target;
   private boolean mayLoseDisk;
-  private boolean maySaveDisk;
   private int appendCount;
 
   FaultSchedule(TestCluster cluster, long seed) {
@@ -76,8 +75,6 @@ final class FaultSchedule {
     events.add("round from " + previous + " to " + target);
     // One disk at a time may be old or empty, and it must be a minority.
     mayLoseDisk = previous.voters().size() >= 3 && target.voters().size() >= 3;
-    // The only voter of the root group trusts its disk, and so does a copy of that disk.
-    maySaveDisk = !hasLearners || (previous.voters().size() > 1 && target.voters().size() > 1);
     for (int faultCount = random.nextInt(1, 9); faultCount > 0; faultCount--) {
       int randomId = random.nextInt(NODE_IDS.size());
       int nodeId = random.nextInt(3) == 0 ? cluster.findLeader().orElse(randomId) : randomId;
@@ -155,10 +152,8 @@ final class FaultSchedule {
     cluster.crashNodes(nodeId);
     checkAppliedValues(state);
     if (fault == Fault.RESTART || !mayLoseDisk) {
-      if (maySaveDisk) {
-        Files.createDirectories(cluster.getDataDirectory(nodeId));
-        cluster.saveDisk(nodeId);
-      }
+      Files.createDirectories(cluster.getDataDirectory(nodeId));
+      cluster.saveDisk(nodeId);
     } else {
       mayLoseDisk = false;
       if (fault == Fault.RESTART_WITH_OLD_DISK && Files.exists(cluster.getSavedDirectory(nodeId))) {
