@@ -116,8 +116,6 @@ so an old disk learns the position too. On real processes, after a completed mov
 | `--force-members` with that node alone | It served its old state and took defines. They survived a restart without the flag, two added nodes, an empty disk and a second `--force-members`. |
 | A restore of a backup from after the move, then another move and a restart | Complete. A restore writes a founding layout, which has no position. |
 
-A process that was started with `--force-members` ignores the position for every replica that it opens later, so the procedure now ends with a restart.
-
 `ReopenedReplicaTest` was rewritten with the fix, and is stricter. It keeps the four assertions of the old one for both damaged nodes, adds a
 partly copied replica, and gets each reply from a real `Rejoin` in place of a fixed state. It no longer asserts that no higher term is adopted and that
 no members are forced. The empty replica now starts in term 0, so it must adopt one, and the simulation's host still throws if members are forced.
@@ -155,4 +153,5 @@ Three more gaps were found by reading. Each needs only one lost disk.
 
 `isDiskTrusted` sets the floor to the local term and skips the surveys. `survivors` runs the surveys among
 the listed nodes only and then replaces the configuration, so the best surviving log still wins. Both can
-lose acknowledged writes, so both are off. [docs/storage.md](../docs/storage.md) says when to use them.
+lose acknowledged writes, so both are off. A node refuses both together, and a second start with the same one.
+[docs/storage.md](../docs/storage.md) says when to use them.
