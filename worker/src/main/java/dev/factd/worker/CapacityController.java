@@ -35,6 +35,7 @@ final class CapacityController {
 
   private int[] peakCounts = {};
   private double meanComputeNanos;
+  private double meanDeferredNanos;
   private double meanLeaseBytes;
   private long sampleCount;
   private int nodeCount;
@@ -62,6 +63,13 @@ final class CapacityController {
     // One outlier must not end the prefetch for long.
     meanComputeNanos +=
         (Math.min((double) computeNanos, 50 * PREFETCH_NANOS) - meanComputeNanos) * weight;
+  }
+
+  /** Records how long a lease used capacity, but no slot, while it waited for its reads. */
+  void recordDeferredTime(long deferredNanos) {
+    // The limit keeps the slow responses of an overloaded server from increasing its load.
+    meanDeferredNanos +=
+        (Math.min((double) deferredNanos, PREFETCH_NANOS) - meanDeferredNanos) * MIN_SAMPLE_WEIGHT;
   }
 
   /** Returns how long all slots together need for this many leases. */
@@ -97,7 +105,8 @@ final class CapacityController {
       return 0;
     }
     double prefetchNanos =
-        Math.max(PREFETCH_NANOS, (double) PREFETCH_BATCH_COUNT * estimateBatchNanos());
+        Math.max(PREFETCH_NANOS, (double) PREFETCH_BATCH_COUNT * estimateBatchNanos())
+            + meanDeferredNanos;
     double count = slotCount * prefetchNanos / Math.max(1, meanComputeNanos);
     return Math.min(
         count, Math.min(MAX_PREFETCH_COUNT, MAX_PREFETCH_BYTES / Math.max(1, meanLeaseBytes)));

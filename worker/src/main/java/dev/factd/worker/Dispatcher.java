@@ -7,6 +7,7 @@ import dev.factd.client.internal.PeriodicTask;
 import dev.factd.client.internal.StreamSet;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
+import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
@@ -105,14 +106,9 @@ final class Dispatcher {
     boolean isQueued =
         cluster.execute(
             () -> {
-              task.pendingRead = response;
-              if (leases.isVoid(task)) {
-                task.abortRead();
-              } else {
-                task.grantingStream.addRead(request);
-                // Runs after the reads that other slots have already queued.
-                cluster.execute(task.grantingStream::flush);
-              }
+              leases.sendRead(task, request, response::complete);
+              // Runs after the reads that other slots have already queued.
+              cluster.execute(task.grantingStream::flush);
             });
     return isQueued ? response.join() : ReadResponse.getDefaultInstance();
   }
@@ -164,19 +160,47 @@ final class Dispatcher {
     List<Task> newTasks = new ArrayList<>(batch.getLeasesCount());
     for (Lease lease : batch.getLeasesList()) {
       Task task = new Task(batch, lease, stream, nowNanos);
-      task.computedCountAtReceipt = computedCount;
       leases.addTask(task);
       newTasks.add(task);
     }
     capacityController.addLeases(batch.getShard(), newTasks.size(), batch.getSerializedSize());
     tickTask.start();
-    if (!leases.recordLeader(batch, stream)) {
-      newTasks.forEach(leases::finishWithoutOutcome);
-    } else if (isDraining) {
-      releaseTasks(newTasks);
+    if (leases.recordLeader(batch, stream)) {
+      queueTasks(newTasks, nowNanos);
     } else {
-      queue.addTasks(newTasks);
+      newTasks.forEach(leases::finishWithoutOutcome);
     }
+  }
+
+  private void queueTasks(List<Task> tasks, long nowNanos) {
+    if (isDraining) {
+      releaseTasks(tasks);
+      return;
+    }
+    for (Task task : tasks) {
+      task.queuedNanos = nowNanos;
+      task.computedCountWhenQueued = computedCount;
+    }
+    queue.addTasks(tasks);
+  }
+
+  /** Adds the read of an aborted run to the next message. Its response queues the task again. */
+  private void sendDeferredRead(Task task, ReadRequest request) {
+    task.deferredRead = null;
+    leases.sendRead(
+        task,
+        request,
+        response -> {
+          long nowNanos = System.nanoTime();
+          if (response.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
+            task.inputs.addAll(response.getInputsList());
+            task.rerunCount++;
+            task.deferredNanos += nowNanos - task.computeEndNanos;
+            queueTasks(List.of(task), nowNanos);
+          } else {
+            leases.finishTask(task, response.getOutcome(), 0, nowNanos);
+          }
+        });
   }
 
   private void flushResultsWhenDue() {
@@ -211,8 +235,13 @@ final class Dispatcher {
     for (Task task = computedTasks.poll();
         task != null && !leases.isStopped();
         task = computedTasks.poll()) {
+      if (task.deferredRead != null) {
+        sendDeferredRead(task, task.deferredRead);
+        continue;
+      }
       computedCount++;
       capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
+      capacityController.recordDeferredTime(task.deferredNanos);
       if (task.kind == Attempt.Kind.ABORTED) {
         leases.finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
       } else if (leases.isVoid(task)) {
@@ -247,7 +276,7 @@ final class Dispatcher {
     // Leases also wait behind higher priorities, while the slots do turn over.
     isSaturated |=
         overdueTasks.stream()
-            .anyMatch(task -> computedCount - task.computedCountAtReceipt < slotCount);
+            .anyMatch(task -> computedCount - task.computedCountWhenQueued < slotCount);
     // The capacity goes first, or the server would grant the released leases here again.
     updateCapacity();
     releaseTasks(overdueTasks);

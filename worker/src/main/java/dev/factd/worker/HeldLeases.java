@@ -5,6 +5,8 @@ import dev.factd.client.internal.StreamSet;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.WorkerHello;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,6 +132,16 @@ final class HeldLeases {
       } else if (isVoid(task)) {
         task.abortRead();
       }
+    }
+  }
+
+  /** {@code callback} gets the response, or the default instance if the lease becomes void. */
+  void sendRead(Task task, ReadRequest request, Consumer<ReadResponse> callback) {
+    task.readCallback = callback;
+    if (isVoid(task)) {
+      task.abortRead();
+    } else {
+      task.grantingStream.addRead(request);
     }
   }
 

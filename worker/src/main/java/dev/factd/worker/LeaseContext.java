@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a function for one lease and tracks its reads. One slot thread owns it. */
 final class LeaseContext implements FactContext {
@@ -39,6 +40,7 @@ final class LeaseContext implements FactContext {
 
   private final Task task;
   private final BiFunction<Task, ReadRequest, ReadResponse> reader;
+  private final RerunPolicy rerunPolicy;
   private final Thread ownerThread = Thread.currentThread();
   private final List<Input> inputs;
   private final BitSet readIndexes = new BitSet();
@@ -47,13 +49,15 @@ final class LeaseContext implements FactContext {
   private final Map<InputKey, Integer> indexesByKey = new HashMap<>();
 
   private int indexedCount;
-  private boolean isAborted;
+  private @Nullable LeaseEndedError abortError;
   private boolean isFinished;
 
-  LeaseContext(Task task, BiFunction<Task, ReadRequest, ReadResponse> reader) {
+  LeaseContext(
+      Task task, BiFunction<Task, ReadRequest, ReadResponse> reader, RerunPolicy rerunPolicy) {
     this.task = task;
     this.reader = reader;
-    inputs = new ArrayList<>(task.lease.getInputsList());
+    this.rerunPolicy = rerunPolicy;
+    inputs = task.inputs;
   }
 
   /** Fills in the task's computation fields. */
@@ -78,7 +82,7 @@ final class LeaseContext implements FactContext {
     }
     task.computeEndNanos = System.nanoTime();
     isFinished = true;
-    if (isAborted) {
+    if (abortError != null) {
       task.kind = Attempt.Kind.ABORTED;
     } else {
       task.result =
@@ -115,8 +119,8 @@ final class LeaseContext implements FactContext {
     checkState(
         Thread.currentThread().equals(ownerThread) && !isFinished,
         "only the function's own thread may read inputs, and only until the function returns");
-    if (isAborted) {
-      throw new LeaseEndedError(task.abortOutcome);
+    if (abortError != null) {
+      throw abortError;
     }
     List<Input> foundInputs = new ArrayList<>(keys.size());
     Set<InputKey> missingKeys = new LinkedHashSet<>();
@@ -152,27 +156,34 @@ final class LeaseContext implements FactContext {
   private void fetchInputs(List<InputKey> keys) {
     int fetchedCount = 0;
     while (fetchedCount < keys.size()) {
-      ReadResponse response =
-          reader.apply(
-              task,
-              ReadRequest.newBuilder()
-                  .setShard(task.id.shard())
-                  .setTerm(task.id.term())
-                  .setCounter(task.id.counter())
-                  .addAllKeys(
-                      keys.subList(
-                          fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)))
-                  .addAllUnreadIndexes(getUnreadIndexes())
-                  .build());
+      ReadRequest request =
+          ReadRequest.newBuilder()
+              .setShard(task.id.shard())
+              .setTerm(task.id.term())
+              .setCounter(task.id.counter())
+              .addAllKeys(
+                  keys.subList(
+                      fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)))
+              .addAllUnreadIndexes(getUnreadIndexes())
+              .build();
+      if (rerunPolicy.shouldDeferRead(task)) {
+        task.deferredRead = request;
+        throw abortRun("the function runs again when its inputs have arrived");
+      }
+      ReadResponse response = reader.apply(task, request);
       if (response.getOutcome() != Outcome.OUTCOME_ACCEPTED) {
-        isAborted = true;
         task.abortOutcome = response.getOutcome();
-        throw new LeaseEndedError(response.getOutcome());
+        throw abortRun("the lease ended with " + response.getOutcome());
       }
       readIndexes.set(inputs.size(), inputs.size() + response.getInputsCount());
       inputs.addAll(response.getInputsList());
       fetchedCount += response.getInputsCount();
     }
+  }
+
+  private LeaseEndedError abortRun(String message) {
+    abortError = new LeaseEndedError(message);
+    return abortError;
   }
 
   /** Returns the index of the first input with this key, or -1. */

@@ -1,12 +1,16 @@
 package dev.factd.worker;
 
+import dev.factd.protocol.Input;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultKind;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +26,10 @@ final class Task {
   final WorkStream grantingStream;
   final long receivedNanos;
 
-  /** How many functions the worker had run when this lease arrived. */
-  long computedCountAtReceipt;
+  /** When the lease last entered the queue, and how many functions the worker had run by then. */
+  long queuedNanos;
+
+  long computedCountWhenQueued;
 
   /** A lookup started to wait after the grant. Any thread may read this. */
   volatile boolean isPromoted;
@@ -36,6 +42,17 @@ final class Task {
   long computeEndNanos;
   @Nullable Object attachment;
 
+  /** The lease's inputs, then those of each read response. */
+  final List<Input> inputs;
+
+  /** The read at which the last run was aborted, to free its slot until the response arrives. */
+  @Nullable ReadRequest deferredRead;
+
+  int rerunCount;
+
+  /** The total time that the lease has waited for deferred reads. */
+  long deferredNanos;
+
   /** The stream whose outcome is awaited. */
   @Nullable WorkStream resultStream;
 
@@ -44,13 +61,15 @@ final class Task {
   /** When the result first needed the shard's current leader; 0 if it never did. */
   long rerouteNanos;
 
-  @Nullable CompletableFuture<ReadResponse> pendingRead;
+  @Nullable Consumer<ReadResponse> readCallback;
 
   Task(LeaseBatch batch, Lease lease, WorkStream grantingStream, long receivedNanos) {
     this.id = new Id(batch.getShard(), batch.getTerm(), lease.getCounter());
     this.lease = lease;
     this.grantingStream = grantingStream;
     this.receivedNanos = receivedNanos;
+    this.queuedNanos = receivedNanos;
+    this.inputs = new ArrayList<>(lease.getInputsList());
   }
 
   Result.Builder createResult(ResultKind resultKind) {
@@ -61,9 +80,10 @@ final class Task {
   }
 
   void completeRead(ReadResponse response) {
-    if (pendingRead != null) {
-      pendingRead.complete(response);
-      pendingRead = null;
+    Consumer<ReadResponse> callback = readCallback;
+    if (callback != null) {
+      readCallback = null;
+      callback.accept(response);
     }
   }
 

@@ -11,15 +11,16 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Unstarted leases, by priority and then in arrival order. Thread-safe. It has no lock, because
- * hundreds of slots form a convoy on one (see journal/sdk-batching.md).
+ * Leases that wait for a slot, by priority and then in arrival order. Thread-safe. It has no lock,
+ * because hundreds of slots form a convoy on one (see journal/sdk-batching.md).
  */
 final class TaskQueue {
   static final int HIGHEST_PRIORITY = 2;
 
-  /** Highest priority first. */
+  /** Urgent tasks, reruns, which have already had their turn, then priorities 1 and 0. */
   private final List<Queue<Task>> queues =
       List.of(
+          new ConcurrentLinkedQueue<>(),
           new ConcurrentLinkedQueue<>(),
           new ConcurrentLinkedQueue<>(),
           new ConcurrentLinkedQueue<>());
@@ -49,7 +50,10 @@ final class TaskQueue {
   }
 
   private Queue<Task> getQueue(Task task) {
-    return queues.get(task.isUrgent() ? 0 : HIGHEST_PRIORITY - task.lease.getPriority());
+    if (task.isUrgent()) {
+      return queues.get(0);
+    }
+    return queues.get(task.rerunCount > 0 ? 1 : queues.size() - 1 - task.lease.getPriority());
   }
 
   Task takeTask() throws InterruptedException {
@@ -73,9 +77,9 @@ final class TaskQueue {
     return permits.hasQueuedThreads();
   }
 
-  /** Removes the tasks that were received before {@code cutoffNanos}. */
+  /** Removes the tasks that were queued before {@code cutoffNanos}. */
   List<Task> removeOldTasks(long cutoffNanos) {
-    return removeSelected(tasks -> tasks.takeWhile(task -> task.receivedNanos - cutoffNanos < 0));
+    return removeSelected(tasks -> tasks.takeWhile(task -> task.queuedNanos - cutoffNanos < 0));
   }
 
   List<Task> removeTasks(Predicate<Task> filter) {

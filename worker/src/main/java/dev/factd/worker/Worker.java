@@ -36,12 +36,14 @@ public final class Worker implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final TaskQueue queue = new TaskQueue();
   private final List<FactFunction> functions;
+  private final RerunPolicy rerunPolicy;
   private final Duration shutdownTimeout;
   private final List<Thread> slotThreads = new ArrayList<>();
 
   private Worker(Builder builder) {
     cluster = Cluster.connect(builder.options);
     functions = List.copyOf(builder.functions);
+    rerunPolicy = new RerunPolicy(queue, builder.rerunThreshold.toNanos());
     shutdownTimeout = builder.shutdownTimeout;
     dispatcher =
         new Dispatcher(cluster, builder.hello.build(), builder.slotCount, queue, builder.listener);
@@ -96,7 +98,7 @@ public final class Worker implements AutoCloseable {
       } catch (InterruptedException e) {
         continue; // The worker has stopped, or the last function left the interrupt flag set.
       }
-      new LeaseContext(task, dispatcher::readInputs)
+      new LeaseContext(task, dispatcher::readInputs, rerunPolicy)
           .runFunction(functions.get(task.lease.getFunctionIndex()));
       dispatcher.submitResult(task);
     }
@@ -110,6 +112,7 @@ public final class Worker implements AutoCloseable {
     private final List<FactFunction> functions = new ArrayList<>();
     private int slotCount = Runtime.getRuntime().availableProcessors();
     private ThreadFactory threadFactory = Executors.defaultThreadFactory();
+    private Duration rerunThreshold = Duration.ofNanos(500_000);
     private Duration shutdownTimeout = Duration.ofSeconds(30);
     private @Nullable Consumer<Attempt> listener;
 
@@ -140,6 +143,20 @@ public final class Worker implements AutoCloseable {
      */
     public Builder threadFactory(ThreadFactory threadFactory) {
       this.threadFactory = requireNonNull(threadFactory, "threadFactory");
+      return this;
+    }
+
+    /**
+     * Sets how much of a function's time may be repeated to keep its slot busy. A function that
+     * reads an input from the server within this time, while other leases are queued, is aborted
+     * and runs again when the input has arrived. The default is 0.5 ms. With 0, every read blocks.
+     */
+    public Builder rerunThreshold(Duration rerunThreshold) {
+      checkArgument(
+          !rerunThreshold.isNegative() && rerunThreshold.compareTo(Duration.ofMinutes(1)) <= 0,
+          "rerunThreshold must be between 0 and 1 minute, got %s",
+          rerunThreshold);
+      this.rerunThreshold = rerunThreshold;
       return this;
     }
 

@@ -23,6 +23,14 @@ class CapacityControllerTest {
   }
 
   @Test
+  void deferredReadsAtMostDoubleThePrefetch() {
+    controller.recordComputeTime(10_000_000);
+    assertThat(controller.updateCapacity(1)).isEqualTo(40 + 80);
+    IntStream.range(0, 2000).forEach(index -> controller.recordDeferredTime(1_000_000_000));
+    assertThat(controller.updateCapacity(1)).isEqualTo(40 + 160);
+  }
+
+  @Test
   void oneBusyShardGrowsToTheWholeTargetButATrickleDoesNot() {
     controller.recordComputeTime(4_000_000);
     controller.addLeases(3, 1, 100);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 class TaskQueueTest {
   private final TaskQueue queue = new TaskQueue();
 
-  private static Task createTask(int counter, int priority) {
+  static Task createTask(int counter, int priority) {
     return new Task(
         LeaseBatch.getDefaultInstance(),
         Lease.newBuilder().setCounter(counter).setPriority(priority).build(),
@@ -31,6 +31,16 @@ class TaskQueueTest {
             createTask(4, 2),
             createTask(5, 1)));
     for (long counter : List.of(4L, 2L, 5L, 1L, 3L)) {
+      assertThat(queue.takeTask().id.counter()).isEqualTo(counter);
+    }
+  }
+
+  @Test
+  void rerunIsTakenDirectlyAfterUrgentTasks() throws Exception {
+    Task rerun = createTask(2, 0);
+    rerun.rerunCount = 1;
+    queue.addTasks(List.of(createTask(1, 1), rerun, createTask(3, 2)));
+    for (long counter : List.of(3L, 2L, 1L)) {
       assertThat(queue.takeTask().id.counter()).isEqualTo(counter);
     }
   }

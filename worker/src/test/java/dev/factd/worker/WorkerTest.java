@@ -41,6 +41,7 @@ class WorkerTest {
 
   private final FakeCluster cluster = new FakeCluster(2);
   private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> startedKeys = new LinkedBlockingQueue<>();
   private final Semaphore starts = new Semaphore(0);
   private final CountDownLatch finishGate = new CountDownLatch(1);
   private Worker worker;
@@ -172,6 +173,78 @@ class WorkerTest {
     Result result = getResult(takeResults());
     assertThat(result.getValue().toStringUtf8()).isEqualTo("a1b2a1c3b2");
     assertThat(result.getUnreadIndexesList()).containsExactly(1);
+  }
+
+  /** Starts one slot, and grants {@code key1}, which runs {@code reader}, ahead of {@code key2}. */
+  private void startReaderBeforeQueuedLease(Duration rerunThreshold, FactFunction reader)
+      throws InterruptedException {
+    startWorker(
+        Worker.builder(cluster.getOptions(0)).slots(1).rerunThreshold(rerunThreshold),
+        context -> {
+          startedKeys.add(context.getKey());
+          return context.getKey().equals("key1") ? reader.compute(context) : VALUE;
+        });
+    LeaseBatch.Builder batch = LeaseBatch.newBuilder().setTerm(1);
+    batch.addLeasesBuilder().setCounter(1).setKey("key1");
+    batch.addLeasesBuilder().setCounter(2).setKey("key2");
+    stream.respond(WorkResponse.newBuilder().addLeases(batch).build());
+  }
+
+  private Result takeFirstLeaseResult() throws InterruptedException {
+    while (true) {
+      for (Result result : takeResults().request().getResults(0).getResultsList()) {
+        if (result.getCounter() == 1) {
+          return result;
+        }
+      }
+    }
+  }
+
+  @Test
+  void queuedLeaseUsesTheSlotDuringARead() throws Exception {
+    startReaderBeforeQueuedLease(
+        Duration.ofMinutes(1),
+        context -> {
+          try {
+            return context.readFact("input");
+          } catch (LeaseEndedError e) {
+            return VALUE;
+          }
+        });
+    assertThat(List.of(startedKeys.take(), startedKeys.take())).containsExactly("key1", "key2");
+
+    answerRead(Outcome.OUTCOME_ACCEPTED, createInput(KeyKind.KEY_KIND_FACT, "input", 1));
+
+    Result result = takeFirstLeaseResult();
+    assertThat(result.getValue().toStringUtf8()).isEqualTo("input1");
+    assertThat(result.getUnreadIndexesList()).isEmpty();
+    assertThat(startedKeys).containsExactly("key1");
+  }
+
+  @Test
+  void inputThatOnlyTheAbortedRunRequestedIsUnread() throws Exception {
+    startReaderBeforeQueuedLease(
+        Duration.ofMinutes(1),
+        context -> startedKeys.size() == 1 ? context.readFact("input") : VALUE);
+    answerRead(Outcome.OUTCOME_ACCEPTED, createInput(KeyKind.KEY_KIND_FACT, "input", 1));
+    assertThat(takeFirstLeaseResult().getUnreadIndexesList()).containsExactly(0);
+  }
+
+  @Test
+  void refusedDeferredReadEndsTheLease() throws Exception {
+    startReaderBeforeQueuedLease(Duration.ofMinutes(1), context -> context.readFact("input"));
+    answerRead(Outcome.OUTCOME_PARKED);
+    assertThat(attempts.take())
+        .extracting(Attempt::key, Attempt::kind, Attempt::outcome)
+        .containsExactly("key1", Attempt.Kind.ABORTED, Outcome.OUTCOME_PARKED);
+  }
+
+  @Test
+  void readBlocksIfTheRerunThresholdIsZero() throws Exception {
+    startReaderBeforeQueuedLease(Duration.ZERO, context -> context.readFact("input"));
+    answerRead(Outcome.OUTCOME_ACCEPTED, createInput(KeyKind.KEY_KIND_FACT, "input", 1));
+    assertThat(takeFirstLeaseResult().getValue().toStringUtf8()).isEqualTo("input1");
+    assertThat(startedKeys).containsOnlyOnce("key1");
   }
 
   @Test
@@ -401,6 +474,8 @@ class WorkerTest {
     Worker.Builder builder = Worker.builder(cluster.getOptions(0));
     assertThatThrownBy(builder::start).hasMessageContaining("at least one function");
     assertThatThrownBy(() -> builder.slots(0)).hasMessageContaining("slots must be between 1");
+    assertThatThrownBy(() -> builder.rerunThreshold(Duration.ofNanos(-1)))
+        .hasMessageContaining("rerunThreshold must be between 0");
     builder.register("function", context -> VALUE);
     assertThatThrownBy(() -> builder.register("function", context -> VALUE))
         .hasMessageContaining("already registered");

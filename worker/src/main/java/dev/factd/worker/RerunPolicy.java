@@ -1,0 +1,27 @@
+package dev.factd.worker;
+
+/**
+ * Decides whether a function blocks its slot during a read, or is aborted and runs again with the
+ * response. Thread-safe. See journal/dynamic-graphs.md.
+ */
+final class RerunPolicy {
+  /** Bounds the repeated work of a function that reads many keys in turn, or new keys each time. */
+  static final int MAX_RERUN_COUNT = 8;
+
+  private final TaskQueue queue;
+  private final long thresholdNanos;
+
+  /** A function that has run for {@code thresholdNanos} or longer is never aborted. */
+  RerunPolicy(TaskQueue queue, long thresholdNanos) {
+    this.queue = queue;
+    this.thresholdNanos = thresholdNanos;
+  }
+
+  /** Whether another lease can use the slot, and a rerun costs less than the round trip. */
+  boolean shouldDeferRead(Task task) {
+    return queue.estimateSize() > 0
+        && !task.isUrgent()
+        && task.rerunCount < MAX_RERUN_COUNT
+        && System.nanoTime() - task.computeStartNanos < thresholdNanos;
+  }
+}
