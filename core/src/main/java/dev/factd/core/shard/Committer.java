@@ -168,6 +168,7 @@ final class Committer {
     if (lease.isSuperseded
         || !writeCommit(task, stored, computation, result.getValue(), lease.counter)) {
       task.hints = computation.getInputRefs();
+      task.preemptionCount = 0;
       if (++task.supersededCount > 1) {
         task.lane.requiredNanos =
             Math.max(task.lane.requiredNanos, computeNanos * Math.min(task.supersededCount, 4));

@@ -26,6 +26,12 @@ final class LeaseTable {
   private static final int SMALL_LANE_SIZE = 16;
   private static final int LOSSES_BEFORE_FAILURE = 3;
 
+  // The rejection of a faster function's result comes about as soon as a new lease could start.
+  private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  // The function may no longer read the input that keeps changing, which only its result can show.
+  private static final int MAX_PREEMPTION_COUNT = 8;
+
   private final ShardLeader leader;
   private final Long2ObjectOpenHashMap<ActiveLease> leases = new Long2ObjectOpenHashMap<>();
 
@@ -152,6 +158,26 @@ final class LeaseTable {
   void release(ActiveLease lease, Outcome cause) {
     end(lease, cause);
     leader.tasks.enqueue(lease.task, true);
+  }
+
+  /**
+   * Ends the lease of a slow function if the change of {@code cause} has superseded an input, so
+   * that the next run need not wait for this one's rejection. The function keeps its slot, so this
+   * requires spare capacity. See journal/dynamic-graphs.md.
+   */
+  void preemptIfSuperseded(ActiveLease lease, long cause) {
+    Task task = lease.task;
+    // Writes to the lane's own cause are coalesced, and the holds need the rejected compute times.
+    if (task.function.typicalNanos >= MIN_PREEMPTED_COMPUTE_NANOS
+        && cause != task.lane.cause
+        && task.preemptionCount < MAX_PREEMPTION_COUNT
+        && !leader.scheduler.hasBacklog()
+        && task.function.findOffer(Task.NORMAL) != null
+        && !lease.computation.inputs().stream()
+            .allMatch(input -> input.isCurrent(leader.evidence, leader.store))) {
+      task.preemptionCount++;
+      release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    }
   }
 
   void revokeAll(WorkerLink worker) {

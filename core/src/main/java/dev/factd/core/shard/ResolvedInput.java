@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.root.EvidenceTable;
 import dev.factd.protocol.Input;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,12 @@ record ResolvedInput(InputRef ref, long valueVersion, ByteString value, @Nullabl
     } else {
       fact.addClosureTo(closure);
     }
+  }
+
+  boolean isCurrent(EvidenceTable evidence, FactStore store) {
+    return fact == null
+        ? evidence.getVersion(ref.getHash()) <= ref.getVersion()
+        : store.isCurrent(fact);
   }
 
   int getByteCount() {

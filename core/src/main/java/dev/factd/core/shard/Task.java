@@ -63,6 +63,9 @@ final class Task {
   int priority;
   int supersededCount;
 
+  /** Leases that {@link LeaseTable#preemptIfSuperseded} ended since the last rejected result. */
+  int preemptionCount;
+
   /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;
 

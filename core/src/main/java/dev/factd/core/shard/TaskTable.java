@@ -68,6 +68,9 @@ final class TaskTable {
 
   private void recheckTask(Task task, long cause) {
     leader.queue.linkLanes(cause, task.lane);
+    if (task.lease != null && cause != Lane.UNKNOWN_CAUSE) {
+      leader.leases.preemptIfSuperseded(task.lease, cause);
+    }
     if (task.attempt != null && !leader.store.getSegments().isCurrent(task.attempt.closure)) {
       // The facts of a former cycle are each other's hints, and would wait for the hint timeout.
       task.ignoresHints = task.attempt.failure != null && !task.attempt.requiredInputs.isEmpty();
