@@ -35,11 +35,11 @@ public record Attempt(
     COMMIT,
     /** The function threw. */
     FAIL,
-    /** The lease was returned unstarted. */
+    /** The lease was returned while it waited for a slot. */
     RELEASE,
     /** The lease ended during a read, or the worker stopped before the function returned. */
     ABORTED,
-    /** The lease's stream or term ended before it was started. */
+    /** The lease's stream or term ended while it waited for its first run. */
     DROPPED
   }
 

@@ -14,7 +14,8 @@ import java.util.function.Function;
  * Gives one run of a function its inputs, and records each read as a dependency. Repeated reads of
  * a key return the same value. Only the thread that runs the function may use it.
  *
- * <p>A read throws {@link LeaseEndedError} if an input fact is not VALID or the lease is lost.
+ * <p>A read throws {@link LeaseEndedError} if an input fact is not VALID, if the lease is lost, or
+ * to free the slot (see {@link Worker.Builder#rerunThreshold}).
  */
 public interface FactContext {
   /** Returns the key of the fact to compute. */
