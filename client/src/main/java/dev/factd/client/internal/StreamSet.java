@@ -1,5 +1,6 @@
 package dev.factd.client.internal;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.factd.client.FactdException;
 import io.grpc.Status;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamSet.class);
   private static final long CONNECT_WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final double OVERLOAD_WARNINGS_PER_SECOND = 0.1;
   private static final Duration REOPEN_INTERVAL = Duration.ofMillis(100);
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -27,6 +29,7 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
   private final Map<NodeConnection, S> streams = new LinkedHashMap<>();
   private final PeriodicTask reopenTask;
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private final RateLimiter overloadWarnings = RateLimiter.create(OVERLOAD_WARNINGS_PER_SECOND);
   private boolean isClosing;
 
   /** {@code failureHandler} receives errors that reopening a stream cannot resolve. */
@@ -72,6 +75,11 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
     } else if (Failures.isPermanent(status)) {
       failureHandler.accept(Failures.createException(stream.getNode().getAddress(), status));
     } else {
+      if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED && overloadWarnings.tryAcquire()) {
+        LOGGER.warn(
+            "Reopening a stream that ended with {}",
+            Failures.describeStatus(stream.getNode().getAddress(), status));
+      }
       reopenTask.start();
     }
   }

@@ -3,7 +3,6 @@ package dev.factd.core.node;
 import dev.factd.core.shard.ConsumerSession;
 import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
-import dev.factd.core.shard.WorkerSession;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's shard replicas, and the streams that their leaders serve. Thread-safe. */
 final class LocalShards {
-  private final Collection<WorkerSession> workerSessions = new CopyOnWriteArrayList<>();
+  private final WorkerSessions workerSessions = new WorkerSessions();
   private final Collection<ConsumerSession> consumerSessions = new CopyOnWriteArrayList<>();
 
   // Indexed by shard. Only the node loop replaces the array.
   private volatile @Nullable ShardReplica[] replicas = new ShardReplica[0];
 
-  Collection<WorkerSession> getWorkerSessions() {
+  WorkerSessions getWorkerSessions() {
     return workerSessions;
   }
 

@@ -248,7 +248,7 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public Collection<WorkerSession> getWorkerSessions() {
-    return shards.getWorkerSessions();
+    return shards.getWorkerSessions().getAll();
   }
 
   @Override

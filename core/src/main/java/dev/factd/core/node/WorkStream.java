@@ -69,7 +69,7 @@ final class WorkStream implements Session<WorkRequest> {
         "a function version must be between 1 and " + Integer.MAX_VALUE);
     WorkerSession worker = new WorkerSession(hello, sink, loop.getNanoTime());
     session = worker;
-    shards.getWorkerSessions().add(worker);
+    shards.getWorkerSessions().addSession(worker);
     shards.runOnLeaders(leader -> leader.addWorker(worker));
     return worker;
   }
@@ -130,7 +130,7 @@ final class WorkStream implements Session<WorkRequest> {
   public void close() {
     isClosed = true;
     WorkerSession worker = session;
-    if (worker != null && shards.getWorkerSessions().remove(worker)) {
+    if (worker != null && shards.getWorkerSessions().removeSession(worker)) {
       shards.runOnLeaders(leader -> leader.removeWorker(worker));
     }
   }

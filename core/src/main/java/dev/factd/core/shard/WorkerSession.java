@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 public final class WorkerSession {
   private static final int DEFAULT_LEASE_MILLIS = 10_000;
 
-  final WorkerHello hello;
+  public final WorkerHello hello;
   final Session.Sink<WorkResponse> sink;
   private final long leaseNanos;
   private volatile int capacity;

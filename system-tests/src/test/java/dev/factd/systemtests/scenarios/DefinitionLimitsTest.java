@@ -1,6 +1,8 @@
 package dev.factd.systemtests.scenarios;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
 import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
@@ -15,12 +17,15 @@ import dev.factd.client.PermanentException;
 import dev.factd.client.RetryableException;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.WorkRequest;
 import dev.factd.worker.Worker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +84,41 @@ class DefinitionLimitsTest {
       names.subList(0, attemptCount.get()).forEach(client::deleteFact);
       waitUntilAsserted(
           () -> assertThatCode(() -> client.define(further)).doesNotThrowAnyException());
+    }
+  }
+
+  @ConcurrentTest
+  void workerWithAFurtherFunctionIsRefusedUntilOthersDisconnect(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1");
+        Channels channels = new Channels(cluster)) {
+      List<String> names = createKeys("name/", Limits.MAX_FUNCTION_COUNT);
+      cluster.getClient().define(createDefinition("known", names.getFirst()));
+      cluster.getClient().define(createDefinition("further", "further"));
+      Worker.Builder builder = cluster.buildWorker();
+      names.forEach(name -> builder.register(name, _ -> encodeNumber(1)));
+      try (Worker first = builder.start()) {
+        cluster.waitForValue("known", 1);
+
+        var call = FactdGrpc.newBlockingV2Stub(channels.getAll().getFirst()).work();
+        WorkRequest.Builder request = WorkRequest.newBuilder().setCapacityPerShard(1);
+        request.getHelloBuilder().addFunctionsBuilder().setFunction("further").setVersion(1);
+        call.write(request.build());
+        assertThatThrownBy(() -> call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+            .hasMessageStartingWith("RESOURCE_EXHAUSTED")
+            .hasMessageContaining("16385 distinct functions");
+
+        // Another version of an offered function adds no name.
+        cluster.getClient().setFunctionVersion(names.getFirst(), 2);
+        try (Worker _ = cluster.buildWorker().register("further", _ -> encodeNumber(3)).start();
+            Worker _ =
+                cluster.buildWorker().register(names.getFirst(), 2, _ -> encodeNumber(2)).start()) {
+          cluster.waitForValue("known", 2);
+          cluster.assertStatusOnEveryNode("further", FACT_STATUS_STALE);
+          first.close();
+          cluster.waitForValue("further", 3);
+        }
+      }
     }
   }
 

@@ -1,0 +1,60 @@
+package dev.factd.core.node;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.shard.WorkerSession;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.FunctionOffer;
+import dev.factd.protocol.Limits;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The workers that are connected to this node. It bounds their distinct function names, for each of
+ * which every shard leader keeps state. Thread-safe.
+ */
+final class WorkerSessions {
+  private final Collection<WorkerSession> sessions = new CopyOnWriteArrayList<>();
+
+  // Has each name once for each session that offers it.
+  private final Multiset<String> functionNames = HashMultiset.create();
+
+  Collection<WorkerSession> getAll() {
+    return Collections.unmodifiableCollection(sessions);
+  }
+
+  /** Throws OVERLOADED if the sessions would together offer too many functions. */
+  synchronized void addSession(WorkerSession session) {
+    List<String> names = listFunctionNames(session);
+    long totalCount =
+        functionNames.elementSet().size()
+            + names.stream().filter(name -> !functionNames.contains(name)).count();
+    if (totalCount > Limits.MAX_FUNCTION_COUNT) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "the connected workers would offer %d distinct functions; the limit is %d"
+              .formatted(totalCount, Limits.MAX_FUNCTION_COUNT));
+    }
+    functionNames.addAll(names);
+    sessions.add(session);
+  }
+
+  /** Returns false if {@code session} was already removed. */
+  synchronized boolean removeSession(WorkerSession session) {
+    boolean isRemoved = sessions.remove(session);
+    if (isRemoved) {
+      listFunctionNames(session).forEach(functionNames::remove);
+    }
+    return isRemoved;
+  }
+
+  private static List<String> listFunctionNames(WorkerSession session) {
+    return session.hello.getFunctionsList().stream()
+        .map(FunctionOffer::getFunction)
+        .distinct()
+        .toList();
+  }
+}
