@@ -2,6 +2,7 @@ package dev.factd.server;
 
 import dev.factd.server.config.ConfigurationDefaults;
 import dev.factd.server.config.ServerOptions;
+import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.HeapTarget;
 import java.io.IOException;
@@ -33,6 +34,9 @@ public final class ServerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       options.validate();
+      if (!DataDirectory.isInitialized(options.dataDirectory)) {
+        options.validateFounding();
+      }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

@@ -83,7 +83,7 @@ public final class ServerOptions {
       names = "--replicas",
       paramLabel = "N",
       description =
-          "The replica count of a new cluster: 1, 3 or 5. Default: 3, or 1 with fewer nodes.")
+          "The replica count of a new cluster: 1, 3 or 5. Default: 3, or 1 with one node. Required with two nodes.")
   @Nullable Integer replicaCount;
 
   @Option(
@@ -212,6 +212,14 @@ public final class ServerOptions {
     createNodeConfig();
     createRaftSettings();
     resolveBindAddress();
+  }
+
+  /** Checks the options that matter only for a start on an empty data directory. */
+  public void validateFounding() {
+    checkArgument(
+        foundingNodes.size() != 2 || replicaCount != null,
+        "two nodes keep only one replica of each shard, so the loss of either disk loses data; list three nodes in --nodes, or pass --replicas 1 to start with the empty data directory %s",
+        dataDirectory);
   }
 
   public static void checkDistinctNodes(List<NodeInfo> nodes) {

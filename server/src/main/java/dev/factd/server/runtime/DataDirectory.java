@@ -54,6 +54,11 @@ public final class DataDirectory implements Closeable {
     return result;
   }
 
+  /** Returns whether a node or a restore has written an identity to {@code path}. */
+  public static boolean isInitialized(Path path) {
+    return Files.exists(path.resolve(IDENTITY_FILE));
+  }
+
   /** Creates {@code path} unless it exists, and gives access to its owner only. */
   public static void createPrivateDirectory(Path path) throws IOException {
     Files.createDirectories(path);
@@ -99,7 +104,7 @@ public final class DataDirectory implements Closeable {
     if (lockChannel.tryLock() == null) {
       throw new IOException("data directory " + path + " is locked by another process");
     }
-    if (!Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (!isInitialized(path)) {
       writeIdentity(path, nodeId, clusterId);
     }
     Properties identity = new Properties();
@@ -115,7 +120,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private static void checkHasNoForeignFiles(Path path) throws IOException {
-    if (!Files.exists(path) || Files.exists(path.resolve(IDENTITY_FILE))) {
+    if (!Files.exists(path) || isInitialized(path)) {
       return;
     }
     for (Path file : listFiles(path)) {

@@ -32,7 +32,8 @@ class ClusterCommandTest {
         "--base-port=" + ports.getBasePort(),
         "--json",
         "--",
-        "--shards=1"
+        "--shards=1",
+        "--replicas=1"
       };
       try {
         runFactd(start).assertStatus(ExitStatus.OK);
