@@ -1,18 +1,25 @@
 package dev.factd.cli.common;
 
+import com.google.common.collect.Comparators;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.RetryableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options that say how to reach a cluster. A picocli mixin. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ConnectionOptions {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CONNECT_WARNING_DELAY = Duration.ofSeconds(5);
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
 
   @Option(
       names = "--endpoints",
@@ -39,18 +46,36 @@ public final class ConnectionOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "How long each request is retried. Default: 20s, and 5s to reach a first node.")
+      description = "How long each request is retried. Default: 20s.")
   private @Nullable Duration timeout;
 
-  /** Fails early if no node answers, which is the usual sign of wrong endpoints. */
+  /** Returns a client that has reached a node. */
   public FactdClient connect() throws IOException {
-    FactdClient client = FactdClient.connect(toClientOptions());
+    ClientOptions options = toClientOptions();
+    FactdClient client = FactdClient.connect(options);
     try {
-      client.withTimeout(timeout == null ? CONNECT_TIMEOUT : timeout).getTopology();
+      waitForFirstNode(client, options.timeout());
       return client;
     } catch (RuntimeException e) {
       client.close();
       throw e;
+    }
+  }
+
+  /**
+   * Silence is the usual sign of wrong endpoints, so it is reported early. It is no failure yet: on
+   * a busy machine, a new JVM may need that long for its first TLS handshake.
+   */
+  private void waitForFirstNode(FactdClient client, Duration totalTimeout) {
+    try {
+      client.withTimeout(Comparators.min(totalTimeout, CONNECT_WARNING_DELAY)).getTopology();
+    } catch (RetryableException e) {
+      Duration remaining = totalTimeout.minus(CONNECT_WARNING_DELAY);
+      if (remaining.toMillis() <= 0) {
+        throw e;
+      }
+      command.commandLine().getErr().println("Still connecting: " + e.getMessage());
+      client.withTimeout(remaining).getTopology();
     }
   }
 

@@ -16,11 +16,14 @@ import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.worker.Worker;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node closes the connections of clients that have stopped without closing them. */
+/** One end of a connection stops without closing it. */
 class ConnectionTimeoutTest {
   @ConcurrentTest
   void pausedConsumerIsDisconnectedAndMissesNoNotice(@TempDir Path directory) throws Exception {
@@ -64,6 +67,25 @@ class ConnectionTimeoutTest {
         assertThat(socket.getInputStream().readAllBytes()).isEmpty();
         assertThat(client.get("rate").getVersion()).isZero();
       }
+    }
+  }
+
+  @ConcurrentTest
+  void commandReportsASilentNodeAndKeepsConnecting(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      StringWriter output = new StringWriter();
+      PrintWriter writer = new PrintWriter(output, true);
+      String[] arguments = {"put", "rate", "1", "--endpoints=" + node.getEndpoint()};
+      node.pause();
+      CompletableFuture<Integer> exitStatus =
+          CompletableFuture.supplyAsync(
+              () -> Main.runCommand(writer, writer, arguments), Thread.ofPlatform()::start);
+      waitUntil("the command prints a line", () -> output.toString().contains("\n"));
+      node.resume();
+
+      assertThat(exitStatus.join()).as(output::toString).isZero();
+      assertThat(output.toString()).startsWith("Still connecting").contains(node.getEndpoint());
     }
   }
 
