@@ -21,24 +21,33 @@ final class Lane {
   // A smaller lane is not divided into families.
   private static final int MIN_DIVIDED_TASK_COUNT = 256;
   private static final int FAMILY_BITS = 5;
+  private static final int RANK_BITS = 13;
+  // How many families the inputs are ahead of their dependents. See journal/scheduling.md.
+  private static final int CHURN_DEPTH_STRIDE = 4;
   private static final int MIN_HINT_WAIT_LIMIT = 768;
 
   /**
    * Older changes come first, so that churn starves no fact; then inputs before their dependents.
    *
    * @param generation the cause's version when the fact went stale, or 0 before it was churning
-   * @param family equal, on every shard, for facts with the same first input fact. Under churn, a
-   *     window then repairs that input once for all of them.
+   * @param family equal, on every shard, for facts with the same first input fact, and for that
+   *     input if it reads no fact. Under churn, a window then repairs that input once for all of
+   *     them.
    */
   record Position(long generation, int depth, int functionId, int family)
       implements Comparable<Position> {
+    /** Under churn, a family's inputs run shortly before it, and so mostly in the same window. */
+    int getRank() {
+      return depth * (generation == 0 ? 1 << FAMILY_BITS : CHURN_DEPTH_STRIDE) + family;
+    }
+
     @Override
     public int compareTo(Position other) {
       return ComparisonChain.start()
           .compare(generation, other.generation)
+          .compare(getRank(), other.getRank())
           .compare(depth, other.depth)
           .compare(functionId, other.functionId)
-          .compare(family, other.family)
           .result();
     }
   }
@@ -110,12 +119,15 @@ final class Lane {
   /** Returns the next task's position, without the function id, which differs between shards. */
   long getSharedPosition() {
     Position next = levels.firstKey();
-    return (next.generation() << 8 | Math.min(next.depth(), 0xff)) << FAMILY_BITS | next.family();
+    return next.generation() << RANK_BITS | Math.min(next.getRank(), (1 << RANK_BITS) - 1);
   }
 
   void recordPeerPosition(long position, long now) {
+    if (!isSynchronized()) {
+      return;
+    }
     if (peerPositions == null) {
-      peerPositions = new PeerPositions(now);
+      peerPositions = new PeerPositions(getSharedPosition(), now);
     }
     peerPositions.addSample(position);
   }
@@ -132,9 +144,15 @@ final class Lane {
   }
 
   Position findPosition(FactRecord record, FunctionState function) {
-    long inputHash = taskCount < MIN_DIVIDED_TASK_COUNT ? 0 : record.getFirstInputFactHash();
-    return new Position(
-        generation, record.getDepth(), function.id, (int) (inputHash >>> (64 - FAMILY_BITS)));
+    return new Position(generation, record.getDepth(), function.id, findFamily(record));
+  }
+
+  private int findFamily(FactRecord record) {
+    if (taskCount < MIN_DIVIDED_TASK_COUNT) {
+      return 0;
+    }
+    long inputHash = record.getFirstInputFactHash();
+    return (int) ((inputHash == 0 ? record.getHash() : inputHash) >>> (Long.SIZE - FAMILY_BITS));
   }
 
   /** Whether the next task is of the newest change, and deeper than others of that change. */

@@ -16,10 +16,11 @@ final class PeerPositions {
   private final LongArrayList samples = new LongArrayList();
   private long intervalStartNanos;
 
-  // Of the last interval's samples. Without samples, no position is ahead.
-  private long medianPosition = Long.MAX_VALUE;
+  private long intervalStartPosition;
+  private boolean isAhead;
 
-  PeerPositions(long now) {
+  PeerPositions(long position, long now) {
+    intervalStartPosition = position;
     intervalStartNanos = now;
   }
 
@@ -30,15 +31,21 @@ final class PeerPositions {
     }
   }
 
-  /** Whether {@code position} is more than one family beyond the median. */
+  /**
+   * Whether this shard, now at {@code position}, began the last interval more than one family
+   * beyond the median of that interval's samples. The present position would be beyond those
+   * samples on every shard, and all would pause.
+   */
   boolean isAhead(long position, long now) {
     if (now - intervalStartNanos >= INTERVAL_NANOS) {
       samples.unstableSort(null);
-      medianPosition =
-          samples.size() < MIN_SAMPLE_COUNT ? Long.MAX_VALUE : samples.getLong(samples.size() / 2);
+      isAhead =
+          samples.size() >= MIN_SAMPLE_COUNT
+              && intervalStartPosition - 1 > samples.getLong(samples.size() / 2);
+      intervalStartPosition = position;
       samples.clear();
       intervalStartNanos = now;
     }
-    return position - 1 > medianPosition;
+    return isAhead;
   }
 }

@@ -3,16 +3,12 @@ package dev.factd.core.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.fact.Dictionary;
-import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.table.KeyHash;
-import dev.factd.protocol.Definition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LaneTest {
-  private final FunctionState function =
-      new FunctionState(0, "price", KeyHash.of(KeyHash.FUNCTION, "price"));
+  private final FunctionState function = TestTasks.createFunction();
   private final Lane lane = new Lane(KeyHash.of(KeyHash.EVIDENCE, "rate"));
 
   @BeforeEach
@@ -21,15 +17,7 @@ class LaneTest {
     lane.generation = 7;
     lane.taskCount = 1000;
     lane.setDeadline(MILLISECONDS.toNanos(1000), 0);
-    Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
-    lane.addTask(
-        new Task(
-            new RecordEncoder(Dictionary.EMPTY, null)
-                .create(KeyHash.of(KeyHash.FACT, "quote"), definition, 1),
-            function,
-            lane,
-            0),
-        false);
+    lane.addTask(TestTasks.createTask(function, lane), false);
   }
 
   @Test
@@ -62,6 +50,17 @@ class LaneTest {
   @Test
   void minorityOfSlowPeersDoesNotPauseIt() {
     recordPeerOffsets(-900, -900, -1, 0, 3);
+
+    assertThat(lane.isAheadOfPeers(MILLISECONDS.toNanos(50))).isFalse();
+  }
+
+  @Test
+  void progressSinceThePeersReportedDoesNotPauseIt() {
+    recordPeerOffsets(0, 0, 0, 0);
+    assertThat(lane.isAheadOfPeers(0)).isFalse();
+    lane.pollTask(Task.NORMAL, 0);
+    lane.generation++;
+    lane.addTask(TestTasks.createTask(function, lane), false);
 
     assertThat(lane.isAheadOfPeers(MILLISECONDS.toNanos(50))).isFalse();
   }
