@@ -93,7 +93,7 @@ final class FunctionState {
 
   /**
    * Of the next few workers, returns the one that was heard last. It is the least likely to be
-   * inside a long function.
+   * paused or inside a long function. Late workers do not count toward the sample.
    */
   private @Nullable Offer findResponsiveOffer() {
     Offer best = null;
@@ -101,7 +101,7 @@ final class FunctionState {
     for (int turn = 0; turn < offers.size() && remainingCount > 0; turn++) {
       Offer offer = offers.get((sampleIndex + turn) % offers.size());
       if (offer.version == version && offer.worker.hasCapacity(2)) {
-        remainingCount--;
+        remainingCount -= offer.worker.isLate ? 0 : 1;
         long heardNanos = offer.worker.session.getHeardNanos();
         if (best == null || heardNanos - best.worker.session.getHeardNanos() > 0) {
           best = offer;

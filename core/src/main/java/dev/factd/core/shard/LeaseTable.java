@@ -221,6 +221,7 @@ final class LeaseTable {
         worker.isSuspended = false;
         worker.listOffers();
       }
+      worker.checkLateness(now);
       boolean isSilent = mayJudgeSilence && now - heardNanos > SILENCE_NANOS;
       for (ActiveLease lease : worker.collectOldLeases(isSilent, now)) {
         if (lease.isExpired(now) || (isSilent && isOverdue(lease, now))) {

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 /** One leader's view of one worker stream. */
 final class WorkerLink {
   private static final long MAX_LEASED_BYTES = 16 << 20;
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   // The leases of a node's shards answer the same message, and this lets them share one.
   private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -32,6 +33,9 @@ final class WorkerLink {
 
   boolean isSuspended;
 
+  /** At the last check, the worker held a lease and had been silent for {@link #LATE_NANOS}. */
+  boolean isLate;
+
   /** A barrier and a leadership check have passed since this leader learned of the stream. */
   boolean isAdmitted;
 
@@ -44,6 +48,13 @@ final class WorkerLink {
         && !isSuspended
         && leases.size() < (long) factor * session.getCapacity()
         && leasedBytes < MAX_LEASED_BYTES;
+  }
+
+  void checkLateness(long now) {
+    isLate =
+        !leases.isEmpty()
+            && now - session.getHeardNanos() > LATE_NANOS
+            && now - leases.get(leases.firstLongKey()).grantedNanos > LATE_NANOS;
   }
 
   /** Returns the leases that may have expired, or all of them if the worker {@code isSilent}. */
