@@ -130,9 +130,13 @@ public final class SegmentStore {
     }
   }
 
-  /** Looks only at the changes since the last check, if they are fewer than the entries. */
+  /**
+   * Looks only at the changes since the last check, unless they far outnumber the entries. A search
+   * of the closure costs less than a probe of the evidence table, which misses the cache.
+   */
   private boolean hasChanged(Closure segment, @Nullable Long checkedCount, long changeCount) {
-    if (checkedCount != null && changeCount - checkedCount < segment.getEntryCount() / 2) {
+    long maxChangeCount = Math.min(4L * segment.getEntryCount(), EvidenceTable.RECENT_CHANGE_COUNT);
+    if (checkedCount != null && changeCount - checkedCount < maxChangeCount) {
       long index = checkedCount;
       while (index < changeCount && segment.findEntry(evidence.getRecentChange(index)) < 0) {
         index++;
