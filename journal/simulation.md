@@ -100,6 +100,8 @@ send its answer.
 | `f3c38cc` | 600,000 from 8,100,001 | 8450844 |
 | `f6ce6cc` | 1,200,000 from 9,000,001 | 9265824, 9720632 |
 | `a2f5096` | 1,200,000 from 11,000,001 | 11233398, 11593629 |
+| The fixes for those two, with a temporary bias: membership changes in every seed, tiny graphs, and 31 faults a seed instead of 13, with more damaged disks, partitions and elections | 1 to 150,000 | None. The bias was not tried on the old code. |
+| `2e4721f` | 1,200,000 | None |
 
 The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores run 300,000 seeds in 3.5 minutes, and each such range found something new.
 
