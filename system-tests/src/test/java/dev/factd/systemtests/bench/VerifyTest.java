@@ -12,19 +12,22 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyTest {
   private final StringWriter output = new StringWriter();
 
-  @Test
-  void keepsEveryPromiseUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsEveryPromiseUnderRandomFaults(
+      int seed, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     Path reportFile = directory.resolve("report.json");
 
     int exitStatus =
         runCommand(
             "verify",
-            "--seed=1",
+            "--seed=" + seed,
             "--duration=70",
             "--report=" + reportFile,
             "--work-directory=" + directory);
