@@ -26,8 +26,8 @@ our contract showed what had to be replaced.
 | Snapshot storage | No checksum; a failed transfer deletes the partial copy, so `filterBeforeCopyRemote` resumes only after a crash; the sender grows its buffer 1 KB at a time; a throttled request waits 1 s. | One checksummed zstd file, pulled in 1 MiB chunks and resumed by offset. Keep-alives replace a 5-minute timeout. |
 | Log store | See [raft-log-store.md](raft-log-store.md). | Segment files. |
 
-The cost: `RaftNode` reads nine private fields and calls four private methods. An upgrade of SOFAJRaft
-must recheck that one class. A fork would have needed no reflection, but 85,000 lines in the repository.
+The cost: `RaftNode` uses nine private fields and four private methods, and `ReplicatorMonitor` five and two. An upgrade of SOFAJRaft
+must recheck both classes. A fork would have needed no reflection, but 85,000 lines in the repository.
 
 ## Measurements
 
@@ -106,6 +106,59 @@ so they stay.
 
 `election_count` in the benchmark's report is the increase of all groups' terms. `factd bench --peak` on `fulwood-small.json`, on
 14 cores that other work also used (load average 100), had 0.
+
+## Followers that never caught up
+
+One of 96 runs of `factd verify` (seed 914) left a rolled-back replica without entries for 170 s. Its logs were lost, so the cause of
+that run is not proven. The first row below has its symptoms. Each row was found by reading `Replicator` and the follower's handlers, and
+has a test in `ReplicationStallTest` that fixes the order of the messages. Each fails without its fix.
+
+| Order of events | Effect | Fix |
+| --- | --- | --- |
+| A probe is outstanding, the log is compacted, a rejected heartbeat starts `InstallSnapshot`, and the probe's rejection arrives. | The snapshot call is discarded but the state stays `Snapshot`. Nothing more is sent, and heartbeats succeed. | `ReplicatorMonitor` probes a replicator that lags with no call and no timer. |
+| An acknowledgement, and then a rejected heartbeat, arrive while `InstallSnapshot` is outstanding. | A second `installSnapshot` throws before the heartbeat timer is set again. | `ReplicatorMonitor` sets a timer that is 5 s overdue. |
+| Acknowledgements are lost. The follower applies and compacts those entries, and the leader repeats them. | The follower takes compacted entries for conflicting ones. It rejects every request, or exits when it appends entry 1 again. | `AppendRequests` skips applied entries. |
+| The same, but the leader compacts them and offers a snapshot. | The follower downloads it and refuses to load it as stale, until the leader's next snapshot. | The follower acknowledges it at once. |
+| A successful response has another term. | No further probe. No follower sends such a response, so the test forges it. | `ReplicatorMonitor` |
+
+The other paths need nothing. Every call ends, by a response, a timeout or a disconnection, and a failed one sets the retry timer. A response
+with no outstanding call would leak the replicator's lock, but no callback runs before its call is recorded. A retry timer that expires during
+`InstallSnapshot` can throw too, which logs an error, but that call still ends. A higher term ends the leadership.
+
+| Option for the leader | Verdict |
+| --- | --- |
+| Stop the replicator and add a new one, with the public API | Not built. Stopping drops the callback of a joining voter that lags, so the membership change would never end. A new replicator also counts as a sign of life. |
+| Start a new term | Not built. It cancels every download and voids every lease. |
+| Probe after a time without progress | Not built. A download makes no progress that the leader sees. |
+| Probe whenever it lags with no call and no timer | 593 probes in 900 seeds, of which one ended a stall. 578 hit a replicator in the state `Replicate` between an append and its wake-up. |
+| **The same, except in that state** | Chosen. A download keeps its call outstanding, and a test shows that a 4 s download gets one request. |
+
+The first test of the first row passed without the fix, because it wiped the follower: a probe at index 0 needs no snapshot and resets the
+state. Only an old disk stalls. With a limit of 1 s, heartbeats were resumed five times while the test JVM started on overloaded cores.
+
+## Elections during a change of voters
+
+| Fault | Fix |
+| --- | --- |
+| An outgoing voter won a term in the joint configuration, appended its own removal and stepped down. It did not campaign, and the other voter needed its vote with a shorter log. | `VoteRequests`: it compares candidates with the joint entry, and as the leader appends nothing after its removal. The first plan was Raft's own rule, to campaign until the removal commits. But the rejoin rule surveys only voters, so that candidate could count a forgotten vote. |
+| A log that is old, or partly copied, ends where its node was the only voter. SOFAJRaft elected it at the start or on its timer, and committed entries were lost. The vote gate only dropped requests, and this election sends none. With one replica it needs no damaged disk: a shard moves back, and its leader stops during the copy. | The term file reports the replica's own vote as failed until it is restored. SOFAJRaft logs "failed to persist term" and steps down. |
+
+## Overlapping faults on the real library
+
+`RandomFaultTest` waits for convergence after each fault. `ConvergenceTest` overlaps up to eight in each of six rounds, during writes and a change
+among one to five voters: isolation, paused connections, transfers, restarts, and one old or empty disk. It then requires convergence with no further write.
+A seed fixes the schedule but not the threads.
+
+| Code | Seeds | Result |
+| --- | --- | --- |
+| Before these fixes | 600 | 3 failed by the election of a former only voter. 1 more failed with a node that was not running; the test hid its exception, probably a port conflict. None showed a stall. |
+| With them | 900 | All passed. |
+| The same, and the test also delays and drops frames at random and varies each node's snapshot interval | 616 | All passed. |
+| Final | 1,549 | All passed. |
+
+In these 3,065 passing runs `ReplicatorMonitor` resumed a replicator in the state `Snapshot` three times, so that stall also arises unscripted.
+The two middle rows never restored a root disk from a time with one voter, which `Rejoin` did not yet detect. It now does if the layout names other voters.
+A copy of a whole data directory from that time has an old layout too, and cannot be detected.
 
 ## Wrong guesses and bugs
 
