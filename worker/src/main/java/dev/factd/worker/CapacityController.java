@@ -36,6 +36,7 @@ final class CapacityController {
   private int[] peakCounts = {};
   private double meanComputeNanos;
   private double meanDeferredNanos;
+  private double meanDeferredBytes;
   private double meanLeaseBytes;
   private long sampleCount;
   private int nodeCount;
@@ -65,8 +66,9 @@ final class CapacityController {
         (Math.min((double) computeNanos, 50 * PREFETCH_NANOS) - meanComputeNanos) * weight;
   }
 
-  /** Records how long a lease used capacity, but no slot, while it waited for its reads. */
-  void recordDeferredTime(long deferredNanos) {
+  /** Records how long a lease waited for reads without a slot, and the size of their responses. */
+  void recordDeferredReads(long deferredNanos, long byteCount) {
+    meanDeferredBytes += ((double) byteCount - meanDeferredBytes) / 8;
     // The limit keeps the slow responses of an overloaded server from increasing its load.
     meanDeferredNanos +=
         (Math.min((double) deferredNanos, PREFETCH_NANOS) - meanDeferredNanos) * MIN_SAMPLE_WEIGHT;
@@ -109,6 +111,9 @@ final class CapacityController {
             + meanDeferredNanos;
     double count = slotCount * prefetchNanos / Math.max(1, meanComputeNanos);
     return Math.min(
-        count, Math.min(MAX_PREFETCH_COUNT, MAX_PREFETCH_BYTES / Math.max(1, meanLeaseBytes)));
+        count,
+        Math.min(
+            MAX_PREFETCH_COUNT,
+            MAX_PREFETCH_BYTES / Math.max(1, meanLeaseBytes + meanDeferredBytes)));
   }
 }

@@ -195,6 +195,7 @@ final class Dispatcher {
           if (response.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
             task.inputs.addAll(response.getInputsList());
             task.rerunCount++;
+            task.deferredBytes += response.getSerializedSize();
             task.deferredNanos += nowNanos - task.computeEndNanos;
             queueTasks(List.of(task), nowNanos);
           } else {
@@ -241,7 +242,7 @@ final class Dispatcher {
       }
       computedCount++;
       capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
-      capacityController.recordDeferredTime(task.deferredNanos);
+      capacityController.recordDeferredReads(task.deferredNanos, task.deferredBytes);
       if (task.kind == Attempt.Kind.ABORTED) {
         leases.finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
       } else if (leases.isVoid(task)) {
@@ -255,8 +256,8 @@ final class Dispatcher {
     }
   }
 
-  private void releaseTasks(List<Task> unstartedTasks) {
-    for (Task task : unstartedTasks) {
+  private void releaseTasks(List<Task> tasks) {
+    for (Task task : tasks) {
       task.kind = Attempt.Kind.RELEASE;
       task.result = task.createResult(ResultKind.RESULT_KIND_RELEASE).build();
       leases.sendResult(task, task.grantingStream);

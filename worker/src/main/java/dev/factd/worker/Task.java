@@ -53,6 +53,9 @@ final class Task {
   /** The total time that the lease has waited for deferred reads. */
   long deferredNanos;
 
+  /** The total size of their responses. */
+  long deferredBytes;
+
   /** The stream whose outcome is awaited. */
   @Nullable WorkStream resultStream;
 

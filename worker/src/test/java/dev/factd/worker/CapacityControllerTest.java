@@ -26,7 +26,7 @@ class CapacityControllerTest {
   void deferredReadsAtMostDoubleThePrefetch() {
     controller.recordComputeTime(10_000_000);
     assertThat(controller.updateCapacity(1)).isEqualTo(40 + 80);
-    IntStream.range(0, 2000).forEach(index -> controller.recordDeferredTime(1_000_000_000));
+    IntStream.range(0, 2000).forEach(index -> controller.recordDeferredReads(1_000_000_000, 0));
     assertThat(controller.updateCapacity(1)).isEqualTo(40 + 160);
   }
 
@@ -47,6 +47,13 @@ class CapacityControllerTest {
     assertThat(controller.updateCapacity(12)).isEqualTo(20);
     IntStream.range(0, 12).forEach(shard -> controller.addLeases(shard, 20, 2000));
     assertThat(controller.updateCapacity(12)).isEqualTo(40);
+  }
+
+  @Test
+  void largeDeferredReadsLimitThePrefetch() {
+    controller.recordComputeTime(1000);
+    IntStream.range(0, 100).forEach(index -> controller.recordDeferredReads(0, 1 << 20));
+    assertThat(controller.updateCapacity(1)).isBetween(40 + 64, 40 + 65);
   }
 
   @Test
