@@ -57,6 +57,7 @@ final class Committer {
       if (lease != null && lease.task.hash == result.getFactId()) {
         outcome = applyResult(lease, result);
       } else {
+        leader.leases.recordLateResult(batch.getTerm(), result);
         FactRecord record = leader.log.getLatest(result.getFactId());
         outcome = judgeLateResult(batch.getTerm(), result, record);
         version = record == null ? 0 : record.getVersion();

@@ -4,6 +4,8 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Promotion;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -163,20 +165,33 @@ final class LeaseTable {
   /**
    * Ends the lease of a slow function if the change of {@code cause} has superseded an input, so
    * that the next run need not wait for this one's rejection. The function keeps its slot, so this
-   * requires spare capacity. See journal/dynamic-graphs.md.
+   * requires spare capacity, and a task has at most one such run. See journal/dynamic-graphs.md.
    */
   void preemptIfSuperseded(ActiveLease lease, long cause) {
     Task task = lease.task;
     // Writes to the lane's own cause are coalesced, and the holds need the rejected compute times.
     if (task.function.typicalNanos >= MIN_PREEMPTED_COMPUTE_NANOS
         && cause != task.lane.cause
+        && task.preemptedCounter == 0
         && task.preemptionCount < MAX_PREEMPTION_COUNT
         && !leader.scheduler.hasBacklog()
         && task.function.findOffer(Task.NORMAL) != null
         && !lease.computation.inputs().stream()
             .allMatch(input -> input.isCurrent(leader.evidence, leader.store))) {
       task.preemptionCount++;
+      task.preemptedCounter = lease.counter;
       release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    }
+  }
+
+  /** The function of an ended lease has returned, so it no longer holds a slot. */
+  void recordLateResult(long term, Result result) {
+    Task task = leader.tasks.get(result.getFactId());
+    if (task != null
+        && term == leader.term
+        && result.getCounter() == task.preemptedCounter
+        && result.getKind() != ResultKind.RESULT_KIND_RENEW) {
+      task.preemptedCounter = 0;
     }
   }
 

@@ -66,6 +66,9 @@ final class Task {
   /** Leases that {@link LeaseTable#preemptIfSuperseded} ended since the last rejected result. */
   int preemptionCount;
 
+  /** The counter of the preempted lease whose function may still hold a slot, or 0. */
+  long preemptedCounter;
+
   /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;
 

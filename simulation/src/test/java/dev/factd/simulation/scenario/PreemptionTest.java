@@ -41,13 +41,30 @@ class PreemptionTest {
   void oneRunInNineMayFinish(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       ManualWorker worker = startRepair(context, 2_000);
-      worker.takeJob();
+      Job running = worker.takeJob();
       for (int value = 1; value <= 8; value++) {
         context.putEvidence("limit", value);
-        worker.takeJob();
+        Job next = worker.takeJob();
+        worker.commitJob(running);
+        running = next;
       }
 
       context.putEvidence("limit", 9);
+      context.runFor(300);
+
+      assertThat(worker.hasJob()).isFalse();
+    }
+  }
+
+  @SeededTest
+  void factHoldsAtMostTwoSlots(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      ManualWorker worker = startRepair(context, 2_000);
+      worker.takeJob();
+      context.putEvidence("limit", 1);
+      worker.takeJob();
+
+      context.putEvidence("limit", 2);
       context.runFor(300);
 
       assertThat(worker.hasJob()).isFalse();
