@@ -106,3 +106,21 @@ The vCPUs waited about 30 s for the host in each of two runs and the two short o
 
 Leadership moved only as a storm ended, because a leader transfers only when it is nearly idle. In run 1, the storms right after a transfer took no longer. Nothing was changed.
 The first two storms overlap, since the JVMs are cold and one node is down or loading, so each also waits for the other's repairs.
+
+## Reconnections that kept a node overloaded
+
+`OutboxTest` timed out on two busy cores. Its 50 workers, a proxy and three nodes start with cold JVMs, so a topology poll took more than its 2 s.
+Counters in the client showed the loop: three such timeouts replace the channel, which voids the worker's leases and costs both sides a new
+connection, about 125 times in each 5 s. The first guess, the workers' fast polling of a stalled node, was wrong: one poll for each node is outstanding at most.
+
+These are single runs of that test on two cores of a busy machine.
+
+| Client | Beside the class's other tests | Alone |
+| --- | --- | --- |
+| Fixed timeouts | Reconnections for 160 s | Reconnections for about 100 s; 984 commits after 105 s |
+| Timeouts of polls and probes double with each such reconnection (kept) | For 30 s, but only 9 commits after 120 s | For 30 s; 1,567 commits |
+| The same, and a slow poll delays the next by ten times its latency | | For 20 s; 2,995 commits, but fewer notices |
+
+The last variant was not kept: it lets a topology age by seconds, and its effect on failover was not measured. The longer timeouts apply only
+to an established connection, so a client still finds a healed network as quickly. Once the reconnections end, most results are rejected with
+`TOKEN_SUPERSEDED` for a while, probably because a worker that is silent for 500 ms loses its leases. On two cores the system tests now run one at a time.

@@ -1,6 +1,7 @@
 package dev.factd.client;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.CreateRequestIdRequest;
@@ -40,6 +41,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +64,7 @@ public final class FakeCluster implements AutoCloseable {
   public volatile long leaderTerm;
   public volatile long revision = 100;
   public volatile boolean isAccessDenied;
+  public volatile Duration topologyDelay = Duration.ZERO;
   private final Set<Integer> hiddenIds = ConcurrentHashMap.newKeySet();
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final List<NodeInfo> nodes = new CopyOnWriteArrayList<>();
@@ -148,6 +151,7 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
+      Uninterruptibles.sleepUninterruptibly(topologyDelay);
       // A test sets leaderId first, so no topology pairs the new term with the old leader.
       long term = leaderTerm;
       List<NodeInfo> members =

@@ -22,6 +22,8 @@ public final class NodeConnection {
   /** Above 1, because a pause of this process also expires a poll. */
   private static final int MAX_POLL_TIMEOUT_COUNT = 3;
 
+  private static final int MAX_TIMEOUT_FACTOR = 8;
+
   private final Cluster cluster;
   private final ChannelFactory channelFactory;
   private final String address;
@@ -32,6 +34,7 @@ public final class NodeConnection {
   private boolean isPolling;
   private int pollTimeoutCount;
   private long connectionCount;
+  private int timeoutFactor = 1;
 
   NodeConnection(Cluster cluster, ChannelFactory channelFactory, String address) {
     this.cluster = cluster;
@@ -88,6 +91,15 @@ public final class NodeConnection {
         });
   }
 
+  /**
+   * Returns the timeout of a poll or probe. It doubles with each reconnection that timeouts caused,
+   * until a poll is fast again. Otherwise the clients of a slow node would keep it overloaded, and
+   * end their streams before any work completes.
+   */
+  long scaleTimeout(long baseNanos) {
+    return isConnected ? baseNanos * timeoutFactor : baseNanos;
+  }
+
   void connect() {
     pollTopology();
     watchState(channel);
@@ -99,10 +111,11 @@ public final class NodeConnection {
       return;
     }
     isPolling = true;
+    long sentNanos = System.nanoTime();
     callOnce(
         FactdGrpc.getGetTopologyMethod(),
         GetTopologyRequest.getDefaultInstance(),
-        POLL_TIMEOUT_NANOS,
+        scaleTimeout(POLL_TIMEOUT_NANOS),
         (topology, status) -> {
           isPolling = false;
           pollTimeoutCount =
@@ -111,11 +124,15 @@ public final class NodeConnection {
             return;
           }
           if (topology != null) {
+            if (System.nanoTime() - sentNanos < POLL_TIMEOUT_NANOS / 4) {
+              timeoutFactor = 1;
+            }
             cluster.acceptTopology(topology);
             return;
           }
           cluster.recordError(Failures.createException(address, status));
           if (pollTimeoutCount >= MAX_POLL_TIMEOUT_COUNT) {
+            timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
             channel.shutdownNow();
           } else if (pollTimeoutCount > 0) {
             pollTopology();

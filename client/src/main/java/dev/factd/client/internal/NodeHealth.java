@@ -95,7 +95,7 @@ public final class NodeHealth {
     node.callOnce(
         FactdGrpc.getGetMethod(),
         PROBE,
-        PROBE_TIMEOUT_NANOS,
+        node.scaleTimeout(PROBE_TIMEOUT_NANOS),
         (response, status) -> {
           isProbing = false;
           // A rejection, as of a revoked token, is an answer too.

@@ -3,6 +3,7 @@ package dev.factd.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.client.FakeCluster;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -65,6 +66,20 @@ class NodeHealthTest {
         });
 
     assertSlowStartAfterHealing();
+  }
+
+  @Test
+  void timeoutsGrowUntilASlowNodeAnswersAndShrinkWhenItIsFast() throws Exception {
+    waitUntil(node -> cluster.hasTopology());
+
+    servers.topologyDelay = Duration.ofMillis(2_200);
+    waitUntil(node -> node.scaleTimeout(1) > 1);
+    servers.revision = 101;
+    waitUntil(node -> cluster.getTopology().getRevision() == 101);
+    assertThat(readNode(node -> node.scaleTimeout(1)).longValue()).isGreaterThan(1);
+
+    servers.topologyDelay = Duration.ZERO;
+    waitUntil(node -> node.isConnected() && node.scaleTimeout(1) == 1);
   }
 
   private void assertSlowStartAfterHealing() throws InterruptedException {
