@@ -33,6 +33,8 @@
         <configuration>
           <!-- One test class at a time for each 8 processors, and at least one. -->
           <forkCount>0.125C</forkCount>
+          <!-- On two processors, one fork runs all classes, which takes about an hour. -->
+          <forkedProcessTimeoutInSeconds>10800</forkedProcessTimeoutInSeconds>
           <!-- The longest classes are in the bench package, and must not start last. -->
           <runOrder>alphabetical</runOrder>
         </configuration>

@@ -237,8 +237,11 @@ class OutboxTest {
   }
 
   private static void assertVersionsAreReadable(TestCluster cluster, List<Notice> notices) {
-    for (FactdClient node : cluster.getPinnedClients()) {
-      List<LookupResult> results = node.lookupAll(notices.stream().map(Notice::getKey).toList());
+    List<String> keys = notices.stream().map(Notice::getKey).toList();
+    var lookups =
+        cluster.getPinnedClients().stream().map(node -> node.async().lookupAll(keys)).toList();
+    for (var lookup : lookups) {
+      List<LookupResult> results = lookup.join();
       for (int index = 0; index < notices.size(); index++) {
         assertThat(results.get(index).getVersion())
             .isGreaterThanOrEqualTo(notices.get(index).getVersion());
