@@ -102,10 +102,14 @@ The nineteenth run found a fault in the launcher: a paused node still renamed a 
 
 Code review, not a run, found that the SDK could skip notices when a stream ended with more than 64 batches queued. Both subscribers always kept up.
 One that blocked for 1.5 s of every 4 s missed the unfixed bug in three runs: the handler has to take a batch while the queue is being filtered.
+With 2 ms for each batch, one of four runs caught it, with 798 violations of P4.
+
+Seed 2 (five nodes) on 2 cores of a busy machine exceeded the rejoin timeout twice, at 180 s and at 60 s, with no violation. Every node was ready before each run ended,
+and even the first start took 57 s, so the likely cause is a lack of CPU time. The tests therefore use two seeds of three nodes.
 
 ## Earlier runs
 
-None had a violation, and all but the seven below converged. [docs/verification.md](../docs/verification.md) has the method and the present figures.
+None had a violation, and all converged except those [below](#runs-with-many-membership-changes). [docs/verification.md](../docs/verification.md) has the method and the present figures.
 Three runs were stopped unfinished when a fix superseded their commit: seeds 305 and 306, and 326.
 
 | Commit | `factd verify` seeds | Minutes | Node and outbox faults | Operations checked |
@@ -119,6 +123,11 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | `06bb20c` | 501 to 506 | 12 | 43 | 2,039,915 |
 | `deb1765` | 507, 508, with membership faults | 4 | not summed | not summed |
 | `f6ce6cc` | 601 to 631; 507 and 701 to 716 with membership faults | 96 | 600 | 30,290,932 |
+| `a2f5096` | 801 to 825; 901 to 916 with membership faults; 7 repeated | 96 | 700 | 34,551,252 |
+| `6c806d5` | 1001 to 1032; 1101 to 1132 with membership faults | 128 | 909 | 48,225,943 |
+| About `c4c6ac2` and `df72b1b` | 1201 to 1216, 1233 to 1236; 1217 to 1228, 905, 914, 1115 and 1121 with membership faults | 72 | 511 | 31,897,261 |
+| `2e4721f` | 1401 to 1428; 1501 to 1528 with membership faults | 112 | 793 | 50,799,968 |
+| `c71db7f` | 1601 to 1624; 1625 to 1640 with membership faults | 80 | 531 | 34,702,261 |
 
 | Commit | Seed on separate machines | Operations checked |
 | --- | --- | --- |
@@ -129,6 +138,8 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | `aaab202` | 407, 408 | 15,377,801; 16,527,168 |
 | `f3c38cc` | 511 | 12,910,051 |
 | `f6ce6cc` | 521 | 10,872,925 |
+| `a2f5096` | 523, 524 | 12,164,447; 13,044,381 |
+| `df72b1b` | 531 | 15,100,886 |
 
 The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of these runs found. Only [large ranges of simulation seeds](simulation.md#large-seed-ranges) did.
 
@@ -141,4 +152,4 @@ The default mix has 1.5 membership changes in 120 s. `--faults add_node,remove_n
 | 507, `deb1765` | A shard never elected a leader | Only the new voter had the last entries, and the two others had configurations without it. SOFAJRaft refuses a pre-vote from outside the receiver's configuration. One partition and one dead node suffice. The simulated Raft grants such votes, so no seed could find it. `RaftNode` now grants the pre-vote to a newer log. |
 | 613, 623, 703, 706, 709, 716, `f6ce6cc` | A new node's port was in use | Those machines take ephemeral ports from 16384 to 32767, where local clusters have theirs. Later runs used a network namespace with Linux's default range, with the same seeds and options, and passed. |
 | 905, `a2f5096` | No fact converged | The run had removed every founding node, and the final read timed out on a founder's address. Its client started from the founders' endpoints. Seeds 1115 and 1121 at `6c806d5` failed likewise. Participants now learn added endpoints. The SDK's long-lived clients follow the topology, and were not affected. |
-| 914, `a2f5096` | Node 5 never became ready | Open. It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. A hypothesis from reading SOFAJRaft's `Replicator`, not reproduced: a probe's rejection arrives after an `InstallSnapshot` that the follower refused. It discards that call and leaves the state `Snapshot`, so every later `installSnapshot` returns at once, and heartbeats succeed because the log is compacted. Restarting a replicator that lags with no call outstanding would end it. |
+| 914, `a2f5096` | Node 5 never became ready | It was partitioned for 4 s, during which shard 6 elected a leader, and restarted with an old disk 4 s later. Its replica of that shard adopted the leader's term, so it had a floor. It then got no entry and began no download for 170 s, while its nine other groups caught up. No log has a warning. A [stall of the replicator](consensus-library.md#followers-that-never-caught-up) with these symptoms was later reproduced and fixed. That this run had that cause is unproven: the seed passed once before the fix. |
