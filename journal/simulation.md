@@ -117,6 +117,7 @@ The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores ru
 | 9265824, 9720632 | A scan listed a deleted fact as STALE | A lookup first logs the fact's root row, and a scan did not. It now does so for its page. A fact that a redefinition creates is in no page until it is logged, so a scan could still omit it; see [below](#a-scan-that-omits-a-fact). |
 | 11233398 | P1: two entries at one index | Node 2 was wiped just after it had left a shard's voters, node 1 got an old disk 65 ms later, and node 0 lagged behind the change. First judged beyond P1, wrongly: one of three voters had lost data. Fixed, with the injector unchanged; see [rejoin.md](rejoin.md#old-voters-that-forgot-their-replacement). |
 | 11593629 | A shard with one replica has no leader during its move | The outgoing voter had the longest log and could not campaign. Fixed; see [placement.md](placement.md#an-outgoing-voter-with-the-longest-log). |
+| 24449586 (`c71db7f`) | A shard has no leader after its move | A lagging voter and a wiped one opened their replicas just before the move ended and deleted the third. They asked the destination only once all old voters had replied. They now ask it from the start. |
 
 The other 34 seeds of `aaab202` stalled because of the first fix for 3112614, which has been replaced.
 

@@ -97,6 +97,8 @@ public final class Rejoin {
     nextQueryId = firstQueryId;
     newestState = readKnownState();
     contacts.addAll(knownMembers.members().voters());
+    // If the change has committed, the old voters that know of it may delete their replicas.
+    contacts.addAll(knownMembers.targetVoters());
     survey = new Survey(nodeId, new PositionQuery(nextQueryId++, Set.of()));
   }
 

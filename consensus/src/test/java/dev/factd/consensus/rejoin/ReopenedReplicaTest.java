@@ -65,6 +65,19 @@ class ReopenedReplicaTest {
   }
 
   @Test
+  void surveyFindsTheTargetAfterTheMoveHasDeletedAnOldVoter() {
+    CommittedMembers moving =
+        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters());
+    ScriptedHost emptyHost = openReplica(0, 0, OLD_MEMBERS, moving, Set.of());
+    ScriptedHost laggingHost = openReplica(2, 9, OLD_MEMBERS, moving, Set.of());
+    openReplica(3, 13, NEW_MEMBERS, moving, Set.of()).rejoin.trustDisk();
+
+    runSurveysAmong(Set.of(0, 2, 3));
+
+    assertThat(List.of(emptyHost, laggingHost)).allMatch(host -> host.mayVoteFor(3));
+  }
+
+  @Test
   void groupOfOneDoesNotWaitForTheTargetOfAMove() {
     Members single = new Members(List.of(0), List.of());
     CommittedMembers moving = new CommittedMembers(single, LogPosition.EMPTY, List.of(3));
