@@ -117,10 +117,10 @@ These are single runs of that test on two cores of a busy machine.
 
 | Client | Beside the class's other tests | Alone |
 | --- | --- | --- |
-| Fixed timeouts | Reconnections for 160 s | Reconnections for about 100 s; 984 commits after 105 s |
-| Timeouts of polls and probes double with each such reconnection (kept) | For 30 s, but only 9 commits after 120 s | For 30 s; 1,567 commits |
-| The same, and a slow poll delays the next by ten times its latency | | For 20 s; 2,995 commits, but fewer notices |
+| Fixed timeouts | Reconnections for 160 s | Reconnections for about 100 s; the test took 280 s |
+| Timeouts of polls and probes double with each such reconnection (kept) | For 30 s, but only 9 commits after 120 s | For 30 s; 270 s |
+| The same, and a slow poll delays the next by ten times its latency | | For 20 s; 210 s |
 
-The last variant was not kept: it lets a topology age by seconds, and its effect on failover was not measured. The longer timeouts apply only
+The last variant was the fastest, but was not kept: it lets a topology age by seconds, and its effect on failover was not measured. The longer timeouts apply only
 to an established connection, so a client still finds a healed network as quickly. Once the reconnections end, most results are rejected with
 `TOKEN_SUPERSEDED` for a while, probably because a worker that is silent for 500 ms loses its leases. On two cores the system tests now run one at a time.
