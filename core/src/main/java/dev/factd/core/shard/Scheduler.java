@@ -37,7 +37,7 @@ final class Scheduler {
 
   void tick() {
     long limit = Math.max(MIN_WAITING_LIMIT, 4 * leader.workers.getTotalCapacity());
-    waitBudget = Math.max(MIN_WAITS_PER_TICK, limit - leader.tasks.getHintWaitCount());
+    waitBudget = Math.max(MIN_WAITS_PER_TICK, limit - leader.hintWaits.getCount());
     mayRequest = true;
     leader.queue.requeuePostponedTasks();
     requestGrants();
@@ -206,7 +206,7 @@ final class Scheduler {
     } else if (required != null) {
       leader.cycles.scheduleProbe(task);
     } else {
-      leader.tasks.startHintWait(task, now);
+      leader.hintWaits.startWait(task);
     }
     return null;
   }

@@ -54,6 +54,7 @@ public final class ShardLeader {
   final RecordEncoder encoder;
   final TaskTable tasks;
   final StaleFinder finder;
+  final HintWaits hintWaits;
   final Definitions definitions;
   final WorkerPool workers;
   final Scheduler scheduler;
@@ -85,6 +86,7 @@ public final class ShardLeader {
     log = new LeaderLog(this, store.getOutbox().getLastVersion());
     encoder = new RecordEncoder(store.getDictionary(), word -> log.openEntry().addWord(word));
     tasks = new TaskTable(this);
+    hintWaits = new HintWaits(tickNanos);
     finder = new StaleFinder(this);
     definitions = new Definitions(this);
     workers = new WorkerPool(this);

@@ -92,6 +92,8 @@ final class Task {
   /** WAITING only for inputs that it may not read. */
   boolean isWaitingForHints;
 
+  long hintWaitStartNanos;
+
   /** QUEUED ahead of the lanes. */
   boolean isDemanded;
 
@@ -109,7 +111,6 @@ final class Task {
   /** Call through {@link TaskTable#setState}. */
   void enterState(State next) {
     lane.runningCount += (next.isRunning() ? 1 : 0) - (state.isRunning() ? 1 : 0);
-    isWaitingForHints = false;
     isDemanded = false;
     state = next;
     timerGeneration++;

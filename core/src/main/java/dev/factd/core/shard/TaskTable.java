@@ -5,7 +5,6 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.protocol.Outcome;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
@@ -16,11 +15,6 @@ final class TaskTable {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  // The inputs of the last run are only a guess: the next run may not read the one that is stale.
-  private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private record HintWait(long dueNanos, Task task, int generation) {}
-
   private record Timer(long dueNanos, Task task, int generation, Runnable action) {}
 
   private final ShardLeader leader;
@@ -30,9 +24,6 @@ final class TaskTable {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
 
-  // Oldest first. In a large cluster nearly every task has one, which a heap would make costly.
-  private final ArrayDeque<HintWait> hintWaits = new ArrayDeque<>();
-  private int hintWaitCount;
   private volatile int tickTaskCount;
 
   TaskTable(ShardLeader leader) {
@@ -111,35 +102,8 @@ final class TaskTable {
   }
 
   void setState(Task task, Task.State state) {
-    if (task.isWaitingForHints) {
-      hintWaitCount--;
-      task.lane.hintWaitCount--;
-    }
+    leader.hintWaits.endWait(task);
     task.enterState(state);
-  }
-
-  /** The WAITING task runs without its hints, unless its state is set before the timeout. */
-  void startHintWait(Task task, long now) {
-    task.isWaitingForHints = true;
-    hintWaitCount++;
-    task.lane.hintWaitCount++;
-    hintWaits.add(new HintWait(now + HINT_TIMEOUT_NANOS, task, task.timerGeneration));
-  }
-
-  private void expireHintWaits(long now) {
-    for (HintWait wait; (wait = hintWaits.peek()) != null; hintWaits.remove()) {
-      if (wait.generation() == wait.task().timerGeneration) {
-        if (now - wait.dueNanos() < 0) {
-          return;
-        }
-        wait.task().ignoresHints = true;
-        wake(wait.task());
-      }
-    }
-  }
-
-  int getHintWaitCount() {
-    return hintWaitCount;
   }
 
   void enqueue(Task task, boolean isFirst) {
@@ -222,7 +186,10 @@ final class TaskTable {
   }
 
   void tick(long now) {
-    expireHintWaits(now);
+    leader.hintWaits.tick(now);
+    for (Task task; (task = leader.hintWaits.pollExpired()) != null; ) {
+      wake(task);
+    }
     tickTaskCount = tasks.size();
     while (!timers.isEmpty() && now - timers.element().dueNanos() >= 0) {
       Timer timer = timers.remove();
