@@ -87,18 +87,18 @@ final class WorkStream implements Session<WorkRequest> {
     }
     long amount = byteCount + 128;
     admission.acquire(amount);
-    Consumer<Boolean> onDone =
-        isJudged -> {
+    Consumer<ResultBatch> onDone =
+        unjudged -> {
           admission.release(amount);
-          if (!isJudged) {
-            refuseResults(batch);
+          if (unjudged.getResultsCount() > 0) {
+            refuseResults(unjudged);
           }
         };
     replica.runAsConfirmedLeader(
         leader -> leader.receiveResults(worker, batch, onDone),
         _ -> {
           replica.runAsLeader(leader -> leader.discardResults(batch));
-          onDone.accept(false);
+          onDone.accept(batch);
         });
   }
 

@@ -20,6 +20,11 @@ final class ActiveLease {
 
   boolean isResumeQueued;
 
+  /** Set once the leader has received a result of this lease. */
+  @Nullable QueuedBatch firstResultBatch;
+
+  int firstResultIndex;
+
   /** A sweep found an input superseded. The evidence table may no longer show that. */
   boolean isSuperseded;
 

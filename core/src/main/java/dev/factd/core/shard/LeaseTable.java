@@ -63,7 +63,7 @@ final class LeaseTable {
 
   /** Returns the lease with this token, unless it has ended or now expires. */
   @Nullable ActiveLease findLive(long term, long counter, long now) {
-    ActiveLease lease = term == leader.term ? leases.get(counter) : null;
+    ActiveLease lease = find(term, counter);
     if (lease != null && lease.isExpired(now)) {
       revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
       return null;
@@ -71,9 +71,9 @@ final class LeaseTable {
     return lease;
   }
 
-  boolean isAwaited(long counter) {
-    ActiveLease lease = leases.get(counter);
-    return lease != null && lease.task.priority == Task.AWAITED;
+  /** Returns the lease with this token, unless it has ended. */
+  @Nullable ActiveLease find(long term, long counter) {
+    return term == leader.term ? leases.get(counter) : null;
   }
 
   /** Returns why a lease ended without a commit, if that is still known. */

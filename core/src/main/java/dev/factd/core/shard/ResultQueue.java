@@ -1,59 +1,74 @@
 package dev.factd.core.shard;
 
-import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
  * Hands the workers' results to the {@link Committer} in bounded steps, so that lookups, watches,
- * applied entries and awaited results overtake a backlog.
+ * applied entries and awaited results overtake a backlog. Only a lease's first result can overtake
+ * others, which keeps the results of each lease in order.
  */
 final class ResultQueue {
   private static final int STEP_SIZE = 16;
 
-  private record Entry(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {}
-
   private final ShardLeader leader;
-  private final StreamPriorityQueue<Entry> entries = new StreamPriorityQueue<>(Entry::session);
+  private final ArrayDeque<QueuedBatch> batches = new ArrayDeque<>();
+  private final ArrayDeque<ActiveLease> awaitedLeases = new ArrayDeque<>();
 
   ResultQueue(ShardLeader leader) {
     this.leader = leader;
   }
 
   /** See {@link ShardLeader#receiveResults}. */
-  void addBatch(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {
-    boolean isIdle = entries.isEmpty();
-    if (isIdle) {
+  void addBatch(WorkerSession session, ResultBatch batch, Consumer<ResultBatch> onDone) {
+    if (batches.isEmpty()) {
       leader.execute(this::runStep);
     }
-    entries.add(new Entry(session, batch, onDone), !isIdle && isAwaited(batch));
-  }
-
-  private boolean isAwaited(ResultBatch batch) {
-    for (Result result : batch.getResultsList()) {
-      if (leader.leases.isAwaited(result.getCounter())) {
-        return true;
+    QueuedBatch queued = new QueuedBatch(session, batch, onDone);
+    batches.add(queued);
+    for (int index = 0; index < batch.getResultsCount(); index++) {
+      ActiveLease lease = leader.leases.find(batch.getTerm(), batch.getResults(index).getCounter());
+      if (lease != null && lease.firstResultBatch == null) {
+        lease.firstResultBatch = queued;
+        lease.firstResultIndex = index;
+        if (lease.task.priority == Task.AWAITED) {
+          expediteResult(lease);
+        }
       }
     }
-    return false;
+  }
+
+  /** Judges the lease's first result in the next step. Returns false if it is not queued. */
+  boolean expediteResult(ActiveLease lease) {
+    return lease.firstResultBatch != null
+        && lease.firstResultBatch.hasResult(lease.firstResultIndex)
+        && awaitedLeases.add(lease);
   }
 
   private void runStep() {
-    for (int count = 0; count < STEP_SIZE && !entries.isEmpty(); ) {
-      Entry entry = entries.remove();
-      leader.commits.receiveResults(entry.session(), entry.batch());
-      entry.onDone().accept(true);
-      count += entry.batch().getResultsCount() + 1;
+    for (int count = 0; count < STEP_SIZE && !batches.isEmpty(); ) {
+      QueuedBatch queued = batches.remove();
+      ResultBatch batch = queued.removeAll();
+      leader.commits.receiveResults(queued.session, batch);
+      queued.onDone.accept(ResultBatch.getDefaultInstance());
+      count += batch.getResultsCount() + 1;
     }
-    if (!entries.isEmpty()) {
+    for (ActiveLease lease; (lease = awaitedLeases.poll()) != null; ) {
+      QueuedBatch queued = lease.firstResultBatch;
+      if (queued != null && queued.hasResult(lease.firstResultIndex)) {
+        leader.commits.receiveResults(queued.session, queued.removeResult(lease.firstResultIndex));
+      }
+    }
+    if (!batches.isEmpty()) {
       leader.execute(this::runStep);
     }
     leader.scheduler.grantLeases();
   }
 
   void stop() {
-    while (!entries.isEmpty()) {
-      entries.remove().onDone().accept(false);
+    for (QueuedBatch queued; (queued = batches.poll()) != null; ) {
+      queued.onDone.accept(queued.removeAll());
     }
   }
 }

@@ -69,7 +69,7 @@ public final class ShardLeader {
   final NoticeDelivery delivery;
   final FactInspector inspector;
   final RequestServer requests;
-  private final ResultQueue results;
+  final ResultQueue results;
   private final Sweeper sweeper;
   private long tickNanos;
   private boolean isStopped;
@@ -241,10 +241,11 @@ public final class ShardLeader {
   }
 
   /**
-   * Call through {@link ShardReplica#runAsConfirmedLeader}. {@code onDone} gets false if the term
-   * ended before the batch was judged.
+   * Call through {@link ShardReplica#runAsConfirmedLeader}. {@code onDone} gets the results that
+   * the end of the term left unjudged.
    */
-  public void receiveResults(WorkerSession session, ResultBatch batch, Consumer<Boolean> onDone) {
+  public void receiveResults(
+      WorkerSession session, ResultBatch batch, Consumer<ResultBatch> onDone) {
     results.addBatch(session, batch, onDone);
   }
 

@@ -129,7 +129,10 @@ final class TaskTable {
     } else if (isRaised && task.watches != null) {
       task.watches.values().forEach(watch -> leader.inputs.raisePriority(watch, priority));
     }
-    if (isRaised && priority == Task.AWAITED && task.lease != null) {
+    if (isRaised
+        && priority == Task.AWAITED
+        && task.lease != null
+        && !leader.results.expediteResult(task.lease)) {
       leader.leases.promote(task.lease);
     }
   }

@@ -65,7 +65,11 @@ final class ManualWorker {
   }
 
   void stopGrants() {
-    stream.sendRequest(WorkRequest.newBuilder().setCapacityPerShard(0).build());
+    setCapacity(0);
+  }
+
+  void setCapacity(int capacity) {
+    stream.sendRequest(WorkRequest.newBuilder().setCapacityPerShard(capacity).build());
   }
 
   void close() {
@@ -82,6 +86,17 @@ final class ManualWorker {
 
   CompletableFuture<Outcome> startCommit(Job job) {
     return sendResult(job.createResultRequest(job.runProgram(), false));
+  }
+
+  /** Sends one batch for each job, all in one message. The outcomes are in order of arrival. */
+  List<CompletableFuture<Outcome>> startCommits(List<Job> jobs) {
+    WorkRequest.Builder request = WorkRequest.newBuilder();
+    for (Job job : jobs) {
+      request.mergeFrom(job.createResultRequest(job.runProgram(), false));
+      outcomes.add(new CompletableFuture<>());
+    }
+    stream.sendRequest(request.build());
+    return List.copyOf(outcomes);
   }
 
   Outcome commitJob(Job job) {
