@@ -208,3 +208,15 @@ Left:
 - A compare-and-set that is delayed can be overtaken by the same client's later put. Its condition then fails, which is linearizable.
 - `bench`, `verify` and `credentials generate` have no `--json`. `hold set` accepts more than 16 s.
 - The SDK does not reject unpaired surrogates in a condition's key, a subscription's name or a function's name.
+
+### The changes in 074f883..c48d2ff
+
+The same review read the others' changes to code and tests. It found no wrong answer, no lost write and no weakened assertion. The figures are
+single runs on three nodes and three shared cores.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A preempted lease no longer counted against its worker's capacity, although its function kept the slot. One fact could hold nine slots. | Three facts of a 10 s function and eight writes filled all 8 slots. A waiting lookup of an unrelated fact took 8,141 ms, and 92 ms without preemption. | A task has at most one superseded run. The same case took 6 slots and 59 ms. `PreemptionTest` |
+| The slot count no longer bounds the outstanding reads of a worker. | 6,000 facts without hints read one 1 MiB record on 32 slots. In one run, 574 reads were outstanding, and the node ended the stream at 128 MiB. All facts still committed. | That run already counted reads toward the prefetch size, which is a mean and misses a first burst. Left, and stated in `docs/java-sdk.md`. |
+| The position that shards exchange under churn has a new scale. | Reading | Left. During a rolling upgrade, old leaders may pause a lane more often. |
+| A batch whose only result has overtaken it gets an empty `OutcomeBatch`. | Reading | Left. |
