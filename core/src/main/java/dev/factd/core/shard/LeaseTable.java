@@ -28,6 +28,9 @@ final class LeaseTable {
   private static final int SMALL_LANE_SIZE = 16;
   private static final int LOSSES_BEFORE_FAILURE = 3;
 
+  // Healthy workers on a busy machine are often silent, so a takeover says little about the fact.
+  private static final int TAKEOVERS_BEFORE_FAILURE = 10;
+
   // The rejection of a faster function's result comes about as soon as a new lease could start.
   private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -65,7 +68,7 @@ final class LeaseTable {
   @Nullable ActiveLease findLive(long term, long counter, long now) {
     ActiveLease lease = find(term, counter);
     if (lease != null && lease.isExpired(now)) {
-      revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+      revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED, LOSSES_BEFORE_FAILURE);
       return null;
     }
     return lease;
@@ -197,15 +200,16 @@ final class LeaseTable {
 
   void revokeAll(WorkerLink worker) {
     for (ActiveLease lease : List.copyOf(worker.leases.values())) {
-      revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED, LOSSES_BEFORE_FAILURE);
     }
   }
 
   /**
    * Ends the lease of a worker that died or hung. The fact may be the cause, so from the second
-   * loss on it backs off. The random delays separate it from the facts that shared its worker.
+   * loss on it backs off. The random delays separate it from the facts that shared its worker. The
+   * fact is FAILED once it has lost {@code maxLossCount} leases.
    */
-  private void revoke(ActiveLease lease, Outcome cause) {
+  private void revoke(ActiveLease lease, Outcome cause, int maxLossCount) {
     Task task = lease.task;
     end(lease, cause);
     Task.Attempt attempt = leader.tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
@@ -214,7 +218,7 @@ final class LeaseTable {
       leader.tasks.enqueue(task, true);
       return;
     }
-    if (attempt.lostLeaseCount >= LOSSES_BEFORE_FAILURE) {
+    if (attempt.lostLeaseCount >= maxLossCount) {
       leader.tasks.setFailure(
           task, "the worker stopped or timed out in " + attempt.lostLeaseCount + " attempts");
     }
@@ -242,11 +246,11 @@ final class LeaseTable {
         if (lease.isExpired(now) || (isSilent && isOverdue(lease, now))) {
           worker.isSuspended = now - heardNanos > SILENCE_NANOS;
           worker.suspendedNanos = now;
-          revoke(
-              lease,
-              lease.isExpired(now)
-                  ? Outcome.OUTCOME_LEASE_EXPIRED
-                  : Outcome.OUTCOME_TOKEN_SUPERSEDED);
+          if (lease.isExpired(now)) {
+            revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED, LOSSES_BEFORE_FAILURE);
+          } else {
+            revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED, TAKEOVERS_BEFORE_FAILURE);
+          }
         }
       }
     }

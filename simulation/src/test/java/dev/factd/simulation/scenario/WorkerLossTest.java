@@ -54,6 +54,26 @@ class WorkerLossTest {
   }
 
   @SeededTest
+  void threeTakeoversFromSilentWorkersLeaveTheFactStale(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER, 60_000);
+      Job job = worker.takeJob();
+      for (int count = 0; count < 3; count++) {
+        ManualWorker next = new ManualWorker(context, SHARD_LEADER, 60_000);
+        worker.stopGrants();
+        worker.stopHeartbeats();
+        job = next.takeJob();
+        worker = next;
+      }
+
+      assertThat(context.lookupFact(SHARD_LEADER, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
   void factThatCrashesWorkersBlocksNoOtherFact(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<String> keys = IntStream.range(0, 100).mapToObj(index -> "quote" + index).toList();

@@ -155,7 +155,7 @@ class StormTest extends SharedClusterTestBase {
             ThreadLocalRandom.current().ints(20, 0, keys.size()).mapToObj(keys::get).toList();
         for (LookupResult result : node.lookupAll(sample)) {
           if (result.getStatus() != FACT_STATUS_STALE) {
-            assertThat(result.getStatus()).isEqualTo(FACT_STATUS_VALID);
+            assertThat(result.getStatus()).as(result.getMessage()).isEqualTo(FACT_STATUS_VALID);
             assertThat(decodeNumber(result.getValue())).isGreaterThanOrEqualTo(minimumRate);
           }
         }
