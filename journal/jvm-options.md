@@ -48,4 +48,22 @@ more than 35 s for the host are omitted. Times are in ms.
 node no compilation at all, and no run separated the nodes from the eleven client JVMs that share their cores only in this benchmark.
 The wrong guess was that a nice value would do the same.
 
+### Trained profiles and uncommon traps
+
+Storms 3, 7.5 and 12 s after the warm-up, at `6c806d5`. Runs with a host wait above 2 s are omitted. The AOT cache (`-XX:AOTCache`, with
+method profiles) was trained on the same workload with another seed, so its gain is an upper bound.
+
+| Nodes | Clients | First storm: stale-hit p99, ms | Third storm | Server CPU, s |
+| --- | --- | --- | --- | --- |
+| Default | Default | 222 | 52 | 319 |
+| Default | C1 only | 215, 127 | 49, 53 | 330, 322 |
+| AOT cache | Default | 166 | 63 | 311 |
+| AOT cache | C1 only | 165, 86 | 52, 50 | 307, 320 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | C1 only | 99, 95 | 164, 70 | 340, 344 |
+| Generational Shenandoah with huge pages | Default | 300, 249 | 56, 48 | 350, 358 |
+
+Deoptimization on the nodes thus causes about half of the first storm's tail. Without traps a node pays 5% more CPU for its whole life, and
+its warm storms were worse. The cache needs a cluster run in every build, and its range overlaps the default's. Neither was adopted; both
+can be set through `FACTD_JAVA_OPTIONS`.
+
 `SoftMaxHeapSize=3g` was a JVM option at first, and a node with a smaller `-Xmx` then refused to start. `HeapTarget` sets it at run time.

@@ -52,6 +52,23 @@ the first input's hash keep the shards on the same families. Its runs also inclu
 - **The reserved turn never found a worker** while waiting lookups kept arriving, because awaited leases fill a worker to twice its
   capacity. A scenario test got 0 of 30 expected repairs.
 
+### Pauses that idled the workers
+
+The pause that keeps shards in step ([scale.md](scale.md#6-servers-shards-drifted-apart-under-churn)) compared a shard's present position with
+positions that its peers had sent up to 80 ms earlier. After the first pass a family is about 16 ms of work, so every shard was ahead of the median.
+The report's timeline showed it. The wrong guess was the margin around the deadline. Churn for 25 s, with a storm after 10 s:
+
+| Design | Commits in each second, thousands | Longest stale time, s | Unrelated storm, s |
+| --- | --- | --- | --- |
+| Before | 48-98 | 9.9 | 5.1 |
+| No margin | 48-98 | 10.0 | 5.3 |
+| No pause, and no bound on waiting tasks | 93-99 | 10.1 | 6.3 |
+| The shard's position at the start of the sampling interval | 93-99 | 9.2 | 5.8 |
+| **The same, with each depth 4 families behind its inputs instead of all 32** | 91-99 | 8.9 | 5.5 |
+| The same, with 2 families | 91-99 | 8.9 | 5.4 |
+
+The unrelated storm had used the idle slots, and is 7% slower. The change was not timed on separate machines, where the workers also idled under churn.
+
 ## Waiting lookups
 
 A worker with one slot prefetches up to 64 ms of leases, and a lookup often waits for an input that is already among them. A `Promotion`
