@@ -145,7 +145,7 @@ Three more gaps were found by reading. Each needs only one lost disk.
 
 | Gap | Fix |
 | --- | --- |
-| A survey asks the newest log's voters. A removed voter that lacks its removal can campaign, hold a forgotten vote, and get the last one from a voter that lags too. | The survey fences the voters that a restored reply still names. It misses one that no reply names, which needs a voter that lags behind both its addition and its removal, and a request delayed through the whole restart. |
+| A survey asks the newest log's voters. A removed voter that lacks its removal can campaign, hold a forgotten vote, and get the last one from a voter that lags too. | The survey fences the voters that a restored reply still names. A voter that lags behind both the addition and the removal does not name it. Such a candidate can win only while its removal is uncommitted, so the newest log also names the voters whose removal it has not applied. After a restart of all voters, that may fence a node that left long ago, which costs one query a tick. |
 | A leader that has appended its own removal can commit with a forgotten acknowledgement. | It appends nothing after that entry. |
 | A wiped node copies the root log up to where it was the only voter, restarts, and asks nobody. | It also surveys the layout's voters. |
 

@@ -33,6 +33,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's node with the operations that its public API lacks, and corrections. Thread-safe. */
@@ -83,7 +85,8 @@ final class RaftNode extends NodeImpl {
           readTerm(),
           getNodeState().compareTo(State.STATE_CANDIDATE) <= 0,
           new LogPosition(lastEntry.getTerm(), lastEntry.getIndex()),
-          Peers.toMembership(readConfiguration()));
+          Peers.toMembership(readConfiguration()),
+          listEarlierVoters());
     } finally {
       readLock.unlock();
     }
@@ -283,6 +286,28 @@ final class RaftNode extends NodeImpl {
   /** Makes a candidate give up its election and ask for pre-votes again. */
   void restartElection() {
     invokeMethod(this, "handleVoteTimeout");
+  }
+
+  private Set<Integer> listEarlierVoters() {
+    return listEarlierConfigurations().stream()
+        .flatMap(configuration -> configuration.listPeers().stream())
+        .map(peer -> Peers.toNodeId(peer.getEndpoint()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the configurations whose replacement this node has not applied, newest first. */
+  List<ConfigurationEntry> listEarlierConfigurations() {
+    List<ConfigurationEntry> configurations = new ArrayList<>();
+    try {
+      long index = readConfiguration().getId().getIndex();
+      while (index > getFsmCaller().getLastAppliedIndex()) {
+        configurations.add(getLogManager().getConfiguration(index - 1));
+        index = Math.min(index - 1, configurations.getLast().getId().getIndex());
+      }
+    } catch (IllegalArgumentException _) {
+      // A snapshot has replaced the log meanwhile.
+    }
+    return configurations;
   }
 
   /** Returns the last configuration in the log. */

@@ -103,6 +103,7 @@ final class RejoinDriver implements Rejoin.Host {
             .addAllVoters(state.membership().members().voters())
             .addAllLearners(state.membership().members().learners())
             .addAllPreviousVoters(state.membership().previousVoters())
+            .addAllEarlierVoters(state.earlierVoters())
             .setIsRestored(reply.isRestored())
             .addAllFencedNodes(reply.fencedNodes())
             .build());
@@ -116,7 +117,8 @@ final class RejoinDriver implements Rejoin.Host {
             new LogPosition(reply.getLastEntryTerm(), reply.getLastEntryIndex()),
             new Membership(
                 new Members(reply.getVotersList(), reply.getLearnersList()),
-                reply.getPreviousVotersList()));
+                reply.getPreviousVotersList()),
+            Set.copyOf(reply.getEarlierVotersList()));
     Set<Integer> fencedNodes = Set.copyOf(reply.getFencedNodesList());
     getRejoin()
         .onReply(

@@ -34,22 +34,13 @@ final class VoteRequests {
 
   /** Returns null if {@code node} is a voter, or has applied its removal, or never was one. */
   private static @Nullable LogId findLastEntryAsVoter(RaftNode node) {
-    ConfigurationEntry configuration = node.readConfiguration();
-    if (configuration.contains(node.getServerId())) {
+    if (node.readConfiguration().contains(node.getServerId())) {
       return null;
     }
-    while (!configuration.contains(node.getServerId())) {
-      long previousIndex = configuration.getId().getIndex() - 1;
-      if (previousIndex < node.getFsmCaller().getLastAppliedIndex()) {
-        return null;
-      }
-      try {
-        configuration = node.getLogManager().getConfiguration(previousIndex);
-      } catch (IllegalArgumentException _) {
-        // A snapshot has replaced the log meanwhile.
-        return null;
-      }
-    }
-    return configuration.getId();
+    return node.listEarlierConfigurations().stream()
+        .filter(configuration -> configuration.contains(node.getServerId()))
+        .map(ConfigurationEntry::getId)
+        .findFirst()
+        .orElse(null);
   }
 }

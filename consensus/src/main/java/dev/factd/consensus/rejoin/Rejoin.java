@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter that does not reply may hold a forgotten vote or acknowledgement, and complete a
  * majority with it later. So those that reply <i>fence</i> it: they refuse its requests until it
  * reports its state, and end its term if it is then a leader or a candidate. They also fence a
- * removed voter that a lagging log still names.
+ * removed voter that a lagging log still names, or whose removal may be uncommitted.
  *
  * <p>Voters must change through a joint configuration. Otherwise a majority of the new voters could
  * commit a change that no reply to a survey of the old ones reveals.
@@ -226,7 +226,8 @@ public final class Rejoin {
         Math.max(state.term(), knownMembers.position().term()),
         state.isLeaderOrCandidate(),
         isLogOlder ? knownMembers.position() : state.lastEntry(),
-        isLogOlder ? new Membership(knownMembers.members(), List.of()) : state.membership());
+        isLogOlder ? new Membership(knownMembers.members(), List.of()) : state.membership(),
+        isLogOlder ? Set.of() : state.earlierVoters());
   }
 
   /** Survivors must go on with the best log that they have, even if it lacks committed entries. */
@@ -285,7 +286,7 @@ public final class Rejoin {
         sendSurveyQueries();
       }
     } else if (mustConsiderNonVoters()
-        && requiredFences.addAll(survey.listOutgoingVoters(getMembership()))) {
+        && requiredFences.addAll(survey.listOutgoingVoters(newestState))) {
       startSurvey(null, requiredFences);
       sendSurveyQueries();
     } else if (previousSurvey != null) {

@@ -44,12 +44,18 @@ final class Survey {
   }
 
   /**
-   * Returns the other nodes that {@code newest} has removed, but not the log of each restored
-   * voter.
+   * Returns the other nodes that {@code newest} has removed, if that may be uncommitted or the log
+   * of a restored voter lacks it.
    */
-  Set<Integer> listOutgoingVoters(Membership newest) {
-    Set<Integer> voters = newest.listAllVoters();
-    Set<Integer> outgoingVoters = new TreeSet<>();
+  Set<Integer> listOutgoingVoters(ReplicaState newest) {
+    Set<Integer> voters = newest.membership().listAllVoters();
+    Set<Integer> outgoingVoters = new TreeSet<>(newest.earlierVoters());
+    for (PositionReply reply : replies.values()) {
+      if (reply.state().lastEntry().equals(newest.lastEntry())) {
+        // The sender has the same log, and may have applied more of it.
+        outgoingVoters.retainAll(reply.state().earlierVoters());
+      }
+    }
     replies.forEach(
         (senderId, reply) -> {
           if (voters.contains(senderId) && reply.isRestored()) {

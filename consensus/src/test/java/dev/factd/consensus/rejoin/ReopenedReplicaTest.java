@@ -112,6 +112,22 @@ class ReopenedReplicaTest {
     assertThat(hosts.get(2).mayVoteFor(1)).isTrue();
   }
 
+  /** Node 2 lags behind both the addition and the removal of node 1, so no membership names it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void surveyFencesAVoterUntilItsRemovalIsCommitted(boolean isCommitted) {
+    openReplica(0, 4, NEW_MEMBERS, FOUNDING, Set.of());
+    openReplica(1, 12, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(2, 4, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    hosts.get(3).earlierVoters = isCommitted ? Set.of() : Set.of(0, 1, 2, 3);
+
+    runSurveysAmong(Set.of(0, 2, 3));
+
+    assertThat(hosts.get(0).mayVoteFor(3)).isTrue();
+    assertThat(hosts.get(2).mayVoteFor(1)).isEqualTo(isCommitted);
+  }
+
   @Test
   void trustedDiskThatLacksTheMoveDoesNotCampaign() {
     ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, MOVED, Set.of());
@@ -172,6 +188,7 @@ class ReopenedReplicaTest {
     private final LogPosition lastEntry;
     private final Rejoin rejoin;
     private Members members;
+    private Set<Integer> earlierVoters = Set.of();
     private long term;
 
     ScriptedHost(
@@ -192,7 +209,8 @@ class ReopenedReplicaTest {
 
     @Override
     public ReplicaState readState() {
-      return new ReplicaState(term, false, lastEntry, new Membership(members, List.of()));
+      return new ReplicaState(
+          term, false, lastEntry, new Membership(members, List.of()), earlierVoters);
     }
 
     @Override

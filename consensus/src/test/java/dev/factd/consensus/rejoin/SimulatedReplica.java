@@ -144,7 +144,7 @@ final class SimulatedReplica implements Rejoin.Host {
         reply.queryId(),
         defect == Defect.FORGETS_TERM
             ? new ReplicaState(
-                0, state.isLeaderOrCandidate(), state.lastEntry(), state.membership())
+                0, state.isLeaderOrCandidate(), state.lastEntry(), state.membership(), Set.of())
             : state,
         reply.isRestored() || defect == Defect.COUNTS_UNRESTORED_REPLIES,
         reply.fencedNodes());
@@ -229,7 +229,8 @@ final class SimulatedReplica implements Rejoin.Host {
         term,
         role != Role.FOLLOWER,
         getPosition(log.size()),
-        new Membership(simulation.members, List.of()));
+        new Membership(simulation.members, List.of()),
+        Set.of());
   }
 
   @Override

@@ -5,6 +5,8 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one replica. */
@@ -64,6 +66,15 @@ final class RaftLog {
 
   Membership getLastMembership() {
     return getMembership(getLastIndex());
+  }
+
+  /** Returns the voters of every membership from {@code firstIndex} on, except the last entry's. */
+  Set<Integer> listVotersFrom(long firstIndex) {
+    Set<Integer> voters = new TreeSet<>();
+    for (long index = Math.max(firstIndex, getSnapshotIndex()); index < getLastIndex(); index++) {
+      voters.addAll(getMembership(index).listAllVoters());
+    }
+    return voters;
   }
 
   Entry getEntry(long index) {

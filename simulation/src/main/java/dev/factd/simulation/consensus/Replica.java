@@ -230,7 +230,11 @@ public final class Replica implements ConsensusGroup {
     @Override
     public ReplicaState readState() {
       return new ReplicaState(
-          log.term, role != Role.FOLLOWER, log.getLastPosition(), log.getLastMembership());
+          log.term,
+          role != Role.FOLLOWER,
+          log.getLastPosition(),
+          log.getLastMembership(),
+          log.listVotersFrom(getCommitIndex()));
     }
 
     @Override
