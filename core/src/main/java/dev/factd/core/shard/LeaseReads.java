@@ -15,6 +15,9 @@ import java.util.Objects;
 
 /** Serves the reads of inputs that a lease did not carry, and parks a task on a stale one. */
 final class LeaseReads {
+  // Keeps a burst of reads below the limit of a stream's unsent responses.
+  private static final long MAX_WORKER_BYTES = WorkerLink.MAX_LEASED_BYTES * 3 / 2;
+
   private final ShardLeader leader;
 
   LeaseReads(ShardLeader leader) {
@@ -72,7 +75,14 @@ final class LeaseReads {
         byteCount += input.getByteCount();
       }
     }
-    if (missing.isEmpty()) {
+    // Such inputs count as attached. If the worker has no room for them, a later lease carries
+    // them.
+    boolean isAttachable = lease.attachedBytes < LeaseTable.MAX_ATTACHED_BYTES;
+    if (missing.isEmpty() && !(isAttachable && lease.offer.worker.leasedBytes > MAX_WORKER_BYTES)) {
+      if (isAttachable) {
+        lease.attachedBytes += byteCount;
+        lease.offer.worker.leasedBytes += byteCount;
+      }
       lease.pendingRead = null;
       lease.computation.inputs().addAll(inputs);
       ReadResponse.Builder response = createResponse(request, Outcome.OUTCOME_ACCEPTED);

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One leader's view of one worker stream. */
 final class WorkerLink {
-  private static final long MAX_LEASED_BYTES = 16 << 20;
+  static final long MAX_LEASED_BYTES = 16 << 20;
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   // The leases of a node's shards answer the same message, and this lets them share one.
   private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

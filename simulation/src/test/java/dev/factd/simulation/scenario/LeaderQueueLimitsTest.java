@@ -11,11 +11,16 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Put;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.WorkRequest;
@@ -32,6 +37,7 @@ class LeaderQueueLimitsTest {
       ByteString.copyFrom(new byte[Limits.MAX_PARAMETER_BYTES]);
 
   private final List<RequestException> streamErrors = new ArrayList<>();
+  private final WorkResponse.Builder responses = WorkResponse.newBuilder();
 
   @Test
   void definesWaitWhileThirtyTwoMebibytesAreUncommitted() {
@@ -80,6 +86,47 @@ class LeaderQueueLimitsTest {
   }
 
   @Test
+  void burstOfLargeReadsIsLimitedInBytes() {
+    try (TestCluster context = new TestCluster(1)) {
+      Put.Builder put =
+          Put.newBuilder()
+              .setKey("table")
+              .setValue(ByteString.copyFromUtf8("0".repeat(Limits.MAX_VALUE_BYTES)));
+      context.writeChange(Change.newBuilder().setPut(put).build());
+      context.waitFor(startDefine(context, "quote/", 200, ByteString.EMPTY));
+      Session<WorkRequest> session = openWorkSession(context);
+      context.runFor(100);
+
+      WorkRequest.Builder request = WorkRequest.newBuilder();
+      for (LeaseBatch batch : responses.getLeasesList()) {
+        for (Lease lease : batch.getLeasesList()) {
+          request
+              .addReadsBuilder()
+              .setTerm(batch.getTerm())
+              .setCounter(lease.getCounter())
+              .addKeysBuilder()
+              .setKey("table");
+        }
+      }
+      session.receiveRequest(request.build());
+      context.waitUntil(() -> responses.getReadsCount() == 200);
+
+      assertThat(responses.getReadsList())
+          .filteredOn(read -> read.getOutcome() != Outcome.OUTCOME_PARKED)
+          .hasSize(24);
+
+      session.close();
+      responses.clear();
+      openWorkSession(context);
+      context.runFor(100);
+      assertThat(responses.getLeasesList())
+          .flatExtracting(LeaseBatch::getLeasesList)
+          .filteredOn(lease -> lease.getInputsCount() == 1)
+          .hasSize(16);
+    }
+  }
+
+  @Test
   void unvalidatedResultsAboveOneGibibyteEndTheStream() {
     try (TestCluster context = new TestCluster(1)) {
       Session<WorkRequest> session = openWorkSession(context);
@@ -123,7 +170,9 @@ class LeaderQueueLimitsTest {
             .openWorkSession(
                 new Session.Sink<>() {
                   @Override
-                  public void sendResponse(WorkResponse response) {}
+                  public void sendResponse(WorkResponse response) {
+                    responses.mergeFrom(response);
+                  }
 
                   @Override
                   public void fail(RequestException error) {
