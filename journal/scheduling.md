@@ -76,11 +76,43 @@ now moves that lease to the front, and an awaited lease goes to the one of eight
 inside a long function. Together, with 12 shards, the stale-hit p99 of the first storm, the second, and churn went from 365, 98 and 328 ms to
 306, 96 and 170. The earlier run waited seven times as long for the host, so the gain is not established.
 
+With 10 worker processes that sample is one worker, so a paused one kept getting awaited leases until it lost them after 500 ms. A worker
+that holds a lease and has been silent for 30 ms no longer counts toward the sample. In a storm with 10% of the workers paused, the stale-hit p99 fell
+from 539-548 ms to 49-62 ms in five runs, and was 103 and 114 ms in two on a machine that had just started.
+
 ## Results under overload
 
 Results used to queue in the shard's loop, ahead of lookups and applied entries. They now wait in their own queue, and awaited ones go
 first. The first version reordered the batches of one stream, and the simulation failed within 13 seeds: a commit overtook the release of
 its lease. This was not timed by itself. `wide-pool`'s stale-hit p99 was 725 to 967 ms before it and the changes above, and 371 to 980 after.
+
+To keep that order, an awaited result took all earlier batches of its stream with it, which is a tenth of the queue with 10 workers. A result that was
+queued before its lookup arrived did not move at all. Probes that logged each stage above 20 ms showed it: in a `wide-pool` storm, awaited tasks stayed
+LEASED for up to 930 ms, while log entries, barriers and ticks took at most 103. Now only the awaited result itself overtakes, if it is its lease's first.
+Stale-hit p99 of four storms 2.5 s apart, in ms; the two designs ran in turn, and the first run had a host wait of 72 s:
+
+| Design | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Whole streams overtake | 714, 484, 980, 224 | 499, 229, 396, 187 | 550, 401, 345, 210 |
+| **Single results overtake** | 356, 261, 183, 226 | 217, 195, 121, 116 | 285, 177, 169, 135 |
+
+Recovery times and `fulwood-small` did not change.
+
+**The wrong guess** was the loop itself: an awaited chain takes about 36 turns of shard loops, each behind a step of the finder, the scheduler and the results.
+A background priority let each step yield up to four times to other tasks. The p99 of 12 storms was 117-467 ms with it and 155-491 without, so it was removed.
+
+## Hint timeouts under overload
+
+On a starved machine, a profile had parking, cycle probes and their timers at about a tenth of the shard loops. Every wait for an input exceeded 1 s, so each
+task ran, was parked and ran again. The timeout is now four times the longest recent wait that ended by itself, from 1 to 8 s. One run of each, in seconds:
+
+| Overload | Fixed at 1 s | Adaptive |
+| --- | --- | --- |
+| `wide-pool` on 12 cores: four overlapping storms | 7.2, 8.1, 5.9, 3.5 | 3.7, 7.7, 5.3, 2.9 |
+| `fulwood-small` with 6 nodes and 80 cold worker JVMs on 32 cores: three overlapping storms | 34.1, 29.8, 21.7 | 15.8, 27.4, 20.8 |
+| Their stale-hit p99 | 1.5, 1.1, 1.1 | 1.5, 1.7, 1.3 |
+
+It mainly lets the oldest storm finish, and the overload remains. C1 alone for those 80 workers gave 13.5, 28.4 and 23.7 s, on a busy host.
 
 ## Messages
 
@@ -112,6 +144,8 @@ second from a standing start. Designs tried: smaller records with batched reads 
 generational Shenandoah for its huge pages (136,000 commits/s against ZGC's 155,000, on a busy machine). Encoding leases without Protocol
 Buffers objects would save an estimated 8%, and was not built.
 
-In `wide-fan-in`, a storm of 120 facts takes 5 times its floor. Its deepest functions run for up to 800 ms, and background writes to
-different keys supersede them, which no hold can prevent. In `dynamic-routing`, a storm that changes which inputs are read takes 3 to 6 times
-its floor, which counts no round trip for a read and no parked run. Neither was improved.
+In a warm `wide-pool` storm, the shard loops use about 7.7 CPU seconds, nearly all on the nine leaders, which is most of the recovery time. Writing
+the commit is 21% of that, starting tasks 24% and applying entries 13%. Probing the evidence table at validation was 3.7%; more commits now search
+the list of recent changes instead, which was not timed by itself.
+
+[dynamic-graphs.md](dynamic-graphs.md) covers `wide-fan-in`, `dynamic-routing` and `deep-chain`.
