@@ -120,6 +120,12 @@ so an old disk learns the position too. On real processes, after a completed mov
 partly copied replica, and gets each reply from a real `Rejoin` in place of a fixed state. It no longer asserts that no higher term is adopted and that
 no members are forced. The empty replica now starts in term 0, so it must adopt one, and the simulation's host still throws if members are forced.
 
+## Caught up before its own last entry
+
+In seed 31116377 the root leader committed revision 78 with one follower, while the third voter was cut off. The follower restarted, and the leader lost
+its disk. The follower's floor covered only the others' logs, so a delayed heartbeat with commit index 76 ended its catch-up, and it completed a barrier
+with the third voter at revision 76. No entry was lost, but the answer was old. The catch-up target now includes the replica's own last entry.
+
 ## Old voters that forgot their replacement
 
 In seed 11233398 a shard's voters had changed from A, B, C to A, B, D, while A lagged. The layout did not yet have the position. C was wiped

@@ -160,7 +160,10 @@ public final class Rejoin {
       return false;
     }
     if (firstLeaderPosition == null && term >= floor.term()) {
-      firstLeaderPosition = new LogPosition(term, commitIndex);
+      // The message may be delayed, and its sender may since have lost committed entries that only
+      // this log has. The floor covers only the logs of the others.
+      firstLeaderPosition =
+          LogPosition.max(new LogPosition(term, commitIndex), host.readState().lastEntry());
     }
     return true;
   }

@@ -128,6 +128,19 @@ class ReopenedReplicaTest {
     assertThat(hosts.get(2).mayVoteFor(1)).isEqualTo(isCommitted);
   }
 
+  /** Node 0 led, committed through index 13 with node 2, and then lost its disk. */
+  @Test
+  void delayedHeartbeatDoesNotEndTheCatchUpBeforeTheOwnLastEntry() {
+    openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(1, 9, OLD_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    ScriptedHost host = openReplica(2, 13, OLD_MEMBERS, FOUNDING, Set.of());
+    runSurveysAmong(Set.of(0, 1, 2));
+
+    assertThat(host.rejoin.admitLeader(0, 1, 11)).isTrue();
+
+    assertThat(host.rejoin.getCatchUpTarget()).isEqualTo(host.lastEntry);
+  }
+
   @Test
   void trustedDiskThatLacksTheMoveDoesNotCampaign() {
     ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, MOVED, Set.of());
