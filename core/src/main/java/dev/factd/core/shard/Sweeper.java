@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets every node forget old tombstones. A sweep at revision R durably marks the facts that a
- * tombstone makes stale, and voids leases with superseded reads, before it logs R. It also drops
- * the stale segments that no fact refers to.
+ * tombstone makes stale, and voids leases and attempts with superseded reads, before it logs R. It
+ * also drops the stale segments that no fact refers to.
  */
 final class Sweeper {
   private static final int STEP_SIZE = 1024;
@@ -55,10 +55,13 @@ final class Sweeper {
   private void markFacts(LongArrayList hashes, long revision) {
     for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
+      Task task = leader.tasks.get(hash);
+      if (task != null) {
+        leader.tasks.dropStaleAttempt(task);
+      }
       FactRecord record = leader.log.getLatest(hash);
       if (record != null && !record.hasStaleMark() && isAffected(leader.expandClosure(record))) {
         leader.log.writeFact(hash, record.withStaleMark(), null);
-        Task task = leader.tasks.get(hash);
         if (task != null) {
           task.record = null;
         }

@@ -62,6 +62,10 @@ final class TaskTable {
     if (task.lease != null && cause != Lane.UNKNOWN_CAUSE) {
       leader.leases.preemptIfSuperseded(task.lease, cause);
     }
+    dropStaleAttempt(task);
+  }
+
+  void dropStaleAttempt(Task task) {
     if (task.attempt != null && !leader.store.getSegments().isCurrent(task.attempt.closure)) {
       // The facts of a former cycle are each other's hints, and would wait for the hint timeout.
       task.ignoresHints = task.attempt.failure != null && !task.attempt.requiredInputs.isEmpty();

@@ -11,6 +11,7 @@ import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import dev.factd.simulation.client.ClientStream;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -99,6 +100,11 @@ final class ManualWorker {
     return List.copyOf(outcomes);
   }
 
+  void startRead(Job job, Key key) {
+    readingJobs.add(job);
+    stream.sendRequest(job.createReadRequest(key));
+  }
+
   Outcome commitJob(Job job) {
     return context.waitFor(startCommit(job));
   }
@@ -141,8 +147,7 @@ final class ManualWorker {
 
   private void continueJob(Job job) {
     if (job.runProgram() instanceof Program.Suspended suspended) {
-      readingJobs.add(job);
-      stream.sendRequest(job.createReadRequest(suspended.key()));
+      startRead(job, suspended.key());
     } else {
       finishedJobs.add(job);
     }

@@ -33,6 +33,27 @@ class TombstoneTest {
   }
 
   @SeededTest
+  void sweepDropsAParkedRunThatReadADeletedRecord(long seed) {
+    try (TestCluster context = new TestCluster(seed, 1, 1 << 30, 2000)) {
+      context.putEvidence("rate", 1);
+      context.defineFact("quote", Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Job job = worker.takeJob();
+      worker.stopGrants();
+      context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+      context.runFor(20);
+
+      // The fact stays queued with this run's inputs until the tombstone is dropped.
+      worker.startRead(job, Key.ofFact("undefined"));
+      context.runFor(8000);
+      assertThat(context.getStatus(SHARD_LEADER).getTombstoneCount()).isZero();
+      context.startWorker();
+
+      context.waitUntilValid("quote");
+    }
+  }
+
+  @SeededTest
   void factStaysStaleAfterSweepAndLeaderChange(long seed) {
     try (TestCluster context = createCluster(seed)) {
       ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
