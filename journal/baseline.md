@@ -31,13 +31,13 @@ is worse than the previous column in nearly every figure of churn, of faults in 
 
 | Figure | `d96da17` (`bench/compare`) or `a719deb` | `bf341ea` (`node-faults`: `0c565b1`) | `c368110` and `7632e6a` | `7d8f309` against the previous column |
 | --- | --- | --- | --- | --- |
-| `bench/compare`: recovery | 3,341 / 3,394 / 3,342 (6,239 / 4,954 / 4,855) | 3,298 / 3,314 / 3,290 (6,366 / 4,493 / 4,601) | 3,314 / 3,309 / 3,306 (6,149 / 4,551 / 4,530) | Not measured |
-| Acknowledgement | | 2.8 / 7.9 / 8.1 (1,439 / 1,055 / 1,184) | 6.6 / 3.3 / 4.8 (1,471 / 1,115 / 1,054) | Not measured |
-| Lookup p99 | 9.1 / 12.6 / 6.8 (1.56 / 0.99 / 0.92) | 5.6 / 18.7 / 6.4 (1.35 / 1.04 / 0.91) | 17.9 / 7.5 / 12.7 (1.29 / 1.07 / 0.93) | Not measured |
-| Lookup p99.9 | | 10.02 / 26.8 / 9.8 (2.9 / 2.7 / 2.6) | 31.5 / 12.0 / 31.1 (3.3 / 2.8 / 2.8) | Not measured |
-| Peak commits/s | With 6 shards instead of 9: 259,666 / 242,151 / 259,201 (110,268 / 195,791 / 193,214) | 476,280 / 489,734 / 476,658 (107,121 / 212,370 / 207,374) | 481,222 / 473,878 / 517,805 (105,294 / 210,720 / 205,255) | Not measured |
-| Peak lookups/s, millions | 2.82 / 2.26 / 2.76 (3.10 / 3.33 / 3.32) | 7.06 / 7.01 / 7.37 (2.93 / 3.19 / 3.25) | 6.83 / 7.24 / 6.90 (2.79 / 3.07 / 3.10) | Not measured |
-| Lookups per server CPU second | 457,829 / 345,611 / 403,818 | 509,086 / 509,395 / 521,218 (125,019 / 130,233 / 146,192) | 502,146 / 501,302 / 502,401 (126,270 / 115,722 / 135,753) | Not measured |
+| `bench/compare`: recovery | 3,341 / 3,394 / 3,342 (6,239 / 4,954 / 4,855) | 3,298 / 3,314 / 3,290 (6,366 / 4,493 / 4,601) | 3,314 / 3,309 / 3,306 (6,149 / 4,551 / 4,530) | Same |
+| Acknowledgement | | 2.8 / 7.9 / 8.1 (1,439 / 1,055 / 1,184) | 6.6 / 3.3 / 4.8 (1,471 / 1,115 / 1,054) | Better median; the ranges overlap |
+| Lookup p99 | 9.1 / 12.6 / 6.8 (1.56 / 0.99 / 0.92) | 5.6 / 18.7 / 6.4 (1.35 / 1.04 / 0.91) | 17.9 / 7.5 / 12.7 (1.29 / 1.07 / 0.93) | Better median; the ranges overlap |
+| Lookup p99.9 | | 10.02 / 26.8 / 9.8 (2.9 / 2.7 / 2.6) | 31.5 / 12.0 / 31.1 (3.3 / 2.8 / 2.8) | Better median; the ranges overlap |
+| Peak commits/s | With 6 shards instead of 9: 259,666 / 242,151 / 259,201 (110,268 / 195,791 / 193,214) | 476,280 / 489,734 / 476,658 (107,121 / 212,370 / 207,374) | 481,222 / 473,878 / 517,805 (105,294 / 210,720 / 205,255) | Median 4% better; the ranges overlap |
+| Peak lookups/s, millions | 2.82 / 2.26 / 2.76 (3.10 / 3.33 / 3.32) | 7.06 / 7.01 / 7.37 (2.93 / 3.19 / 3.25) | 6.83 / 7.24 / 6.90 (2.79 / 3.07 / 3.10) | Same |
+| Lookups per server CPU second | 457,829 / 345,611 / 403,818 | 509,086 / 509,395 / 521,218 (125,019 / 130,233 / 146,192) | 502,146 / 501,302 / 502,401 (126,270 / 115,722 / 135,753) | Median 0.7% worse, and below the target |
 | `fulwood-small`: initial load, s | 13.2-13.8 | 9.8-10.6 | 9.6-10.6 | Slightly worse |
 | Recovery, first and later storms | 3,335-3,340, 3,269-3,364 | 3,303-3,351, 3,280-3,350 | 3,298-3,329, 3,281-3,306 | Same |
 | Acknowledgement | | 1.9-9.8, and once 30 | 1.9-7.4 | Worse |
