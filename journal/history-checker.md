@@ -96,7 +96,7 @@ The first 36 runs had no violation. A sweep that marks no fact stale, which need
 
 One run each caught 12 of 18 mutations. These passed: an unstable revision revealed, no leadership check, a lease that never expires, an ignored
 function timeout, an ignored token term, and notices dropped at the quota (that run drew `full_outbox` too late to fill it).
-The simulation catches each within 1,000 seeds, so real runs do not replace it.
+The simulation catches each of them, so real runs do not replace it.
 
 The nineteenth run found a fault in the launcher: a paused node still renamed a file while its directory was copied, because SIGSTOP is asynchronous.
 
@@ -128,6 +128,8 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | About `c4c6ac2` and `df72b1b` | 1201 to 1216, 1233 to 1236; 1217 to 1228, 905, 914, 1115 and 1121 with membership faults | 72 | 511 | 31,897,261 |
 | `2e4721f` | 1401 to 1428; 1501 to 1528 with membership faults | 112 | 793 | 50,799,968 |
 | `c71db7f` | 1601 to 1624; 1625 to 1640 with membership faults | 80 | 531 | 34,702,261 |
+| `d9e3267` | 1701 to 1714; 1715 to 1724 with membership faults | 48 | 322 | 20,603,981 |
+| `7d8f309` | 2001 to 2028; 2101 to 2120 with membership faults; 5 repeated | 106 | 725 | 47,360,744 |
 
 | Commit | Seed on separate machines | Operations checked |
 | --- | --- | --- |
@@ -140,8 +142,9 @@ Three runs were stopped unfinished when a fix superseded their commit: seeds 305
 | `f6ce6cc` | 521 | 10,872,925 |
 | `a2f5096` | 523, 524 | 12,164,447; 13,044,381 |
 | `df72b1b` | 531 | 15,100,886 |
+| `7d8f309` | 533, 534 | 13,358,566; 13,440,592 |
 
-The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of these runs found. Only [large ranges of simulation seeds](simulation.md#large-seed-ranges) did.
+The code from `5b4f587` to `bf341ea` had a P2 bug and a P1 bug that none of these runs found, and `7d8f309` had another P1 bug. Only [large ranges of simulation seeds](simulation.md#large-seed-ranges) did.
 
 ## Runs with many membership changes
 

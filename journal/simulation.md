@@ -100,8 +100,14 @@ send its answer.
 | `f3c38cc` | 600,000 from 8,100,001 | 8450844 |
 | `f6ce6cc` | 1,200,000 from 9,000,001 | 9265824, 9720632 |
 | `a2f5096` | 1,200,000 from 11,000,001 | 11233398, 11593629 |
+| `6c806d5`, which still had those bugs | 1,500,000 from 20,000,001 | None |
 | The fixes for those two, with a temporary bias: membership changes in every seed, tiny graphs, and 31 faults a seed instead of 13, with more damaged disks, partitions and elections | 1 to 150,000 | None. The bias was not tried on the old code. |
-| `2e4721f` | 1,200,000 | None |
+| `2e4721f` | 1,200,000 from 22,000,001 | None |
+| `c71db7f` | 570,000 from 24,000,001 | 24449586 |
+| `11c2c30` | 1,000,000 from 26,000,001 | None |
+| `d9e3267` | 600,000 from 28,000,001 | None |
+| `7d8f309` | 1,204,000 from 30,000,001 | 31029983, 31116377 |
+| `742314e` | 1,204,000 from 34,000,001 | None |
 
 The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores run 300,000 seeds in 3.5 minutes, and each such range found something new.
 
@@ -118,6 +124,8 @@ The wrong guess was that 20,000 to 100,000 clean seeds meant no bug. 80 cores ru
 | 11233398 | P1: two entries at one index | Node 2 was wiped just after it had left a shard's voters, node 1 got an old disk 65 ms later, and node 0 lagged behind the change. First judged beyond P1, wrongly: one of three voters had lost data. Fixed, with the injector unchanged; see [rejoin.md](rejoin.md#old-voters-that-forgot-their-replacement). |
 | 11593629 | A shard with one replica has no leader during its move | The outgoing voter had the longest log and could not campaign. Fixed; see [placement.md](placement.md#an-outgoing-voter-with-the-longest-log). |
 | 24449586 (`c71db7f`) | A shard has no leader after its move | A lagging voter and a wiped one opened their replicas just before the move ended and deleted the third. They asked the destination only once all old voters had replied. They now ask it from the start. |
+| 31029983 | A fact stays FAILED with a cycle that no longer exists | A parked run's attempt outlived the tombstone of a record that it had read, and then looked current. A sweep now drops stale attempts. |
+| 31116377 | P1: a read returned revision 76 after 78 was known | A restarted voter counted as caught up before it had applied its own log. It needs no membership change, yet the 4.9 million seeds before that range missed it. Fixed; see [rejoin.md](rejoin.md#caught-up-before-its-own-last-entry). |
 
 The other 34 seeds of `aaab202` stalled because of the first fix for 3112614, which has been replaced.
 
