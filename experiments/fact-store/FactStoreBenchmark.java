@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -89,6 +90,7 @@ public final class FactStoreBenchmark {
       lookUpBatch();
     }
     return String.format(
+        Locale.ROOT,
         "lookups %s; commits %s; bytes per record: memory %d, disk %d; save %.2f CPU s;"
             + " restart %.2f s, warm %.2f s",
         formatPhase(lookups),
@@ -177,6 +179,7 @@ public final class FactStoreBenchmark {
 
   private static String formatPhase(Phase phase) {
     return String.format(
+        Locale.ROOT,
         "%.0f/s, %.0f/CPU s, batch p99 %.3f ms",
         phase.getRate() * BATCH_SIZE,
         phase.getRatePerCpuSecond() * BATCH_SIZE,

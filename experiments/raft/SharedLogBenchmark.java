@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -96,6 +97,7 @@ public final class SharedLogBenchmark {
     }
     FileUtils.deleteDirectory(directory.toFile());
     return String.format(
+        Locale.ROOT,
         "%.0f %.2f %.2f %.0f %.2f",
         phase.getRate(),
         phase.getPercentileMillis(50),

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,6 +65,7 @@ public final class SnapshotStallBenchmark {
         Phase.measurePaced(
             DURATION, 1, Duration.ofMillis(2), _ -> log.appendEntry(payload), () -> {});
     return String.format(
+        Locale.ROOT,
         "p50 %.2f, p90 %.2f, p99 %.2f, max %.1f ms",
         phase.getPercentileMillis(50),
         phase.getPercentileMillis(90),

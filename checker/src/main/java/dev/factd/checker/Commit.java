@@ -3,6 +3,7 @@ package dev.factd.checker;
 import dev.factd.checker.history.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** All that a history reveals about one version of a fact. Owned by one thread. */
@@ -32,7 +33,12 @@ final class Commit {
 
   @Override
   public String toString() {
-    return "Commit[version=%d, notice=%s, attempt=%s, evaluation=%s]"
-        .formatted(version, notices.isEmpty() ? null : notices.getFirst(), attempt, evaluation);
+    return String.format(
+        Locale.ROOT,
+        "Commit[version=%d, notice=%s, attempt=%s, evaluation=%s]",
+        version,
+        notices.isEmpty() ? null : notices.getFirst(),
+        attempt,
+        evaluation);
   }
 }

@@ -10,6 +10,7 @@ import dev.factd.checker.history.Event.Status;
 import dev.factd.checker.history.Event.Write;
 import dev.factd.checker.history.Times;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 
 /** P1: nothing that was acknowledged or seen is lost, reordered or replaced by older data. */
@@ -80,8 +81,11 @@ final class DurabilityValidator implements Validator {
       if (revision <= earlierRevision) {
         history.report(
             P1_DURABILITY,
-            "the write got revision %d, but revision %d was acknowledged before it was sent"
-                .formatted(revision, earlierRevision),
+            String.format(
+                Locale.ROOT,
+                "the write got revision %d, but revision %d was acknowledged before it was sent",
+                revision,
+                earlierRevision),
             write);
       }
       Write next = nextWriteByClient.get(write.client());
@@ -90,8 +94,11 @@ final class DurabilityValidator implements Validator {
       } else if (builder.isObserved(write)) {
         history.report(
             P1_DURABILITY,
-            "the write was applied at revision %d, over the client's later write at revision %d"
-                .formatted(revision, builder.getRevision(next)),
+            String.format(
+                Locale.ROOT,
+                "the write was applied at revision %d, over the client's later write at revision %d",
+                revision,
+                builder.getRevision(next)),
             write,
             next);
       }

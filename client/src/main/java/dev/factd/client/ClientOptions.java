@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,13 @@ public record ClientOptions(
   /** Omits the token. */
   @Override
   public String toString() {
-    return "ClientOptions[endpoints=%s, timeout=%s, isPinned=%s, caFile=%s, maxPendingCount=%d]"
-        .formatted(endpoints, timeout, isPinned, caFile, maxPendingCount);
+    return String.format(
+        Locale.ROOT,
+        "ClientOptions[endpoints=%s, timeout=%s, isPinned=%s, caFile=%s, maxPendingCount=%d]",
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        maxPendingCount);
   }
 }

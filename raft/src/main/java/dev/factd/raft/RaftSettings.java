@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -31,8 +32,12 @@ public record RaftSettings(
   public RaftSettings {
     if (minimumSnapshotLogBytes < MIN_BYTES || snapshotBytesPerSecond < MIN_BYTES) {
       throw new IllegalArgumentException(
-          "minimumSnapshotLogBytes (%d) and snapshotBytesPerSecond (%d) must be at least %d"
-              .formatted(minimumSnapshotLogBytes, snapshotBytesPerSecond, MIN_BYTES));
+          String.format(
+              Locale.ROOT,
+              "minimumSnapshotLogBytes (%d) and snapshotBytesPerSecond (%d) must be at least %d",
+              minimumSnapshotLogBytes,
+              snapshotBytesPerSecond,
+              MIN_BYTES));
     }
     if (isDiskTrusted && !survivors.isEmpty()) {
       // Without a survey, each survivor would force the members that its own log names.

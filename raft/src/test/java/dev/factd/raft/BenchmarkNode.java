@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -74,9 +75,12 @@ final class BenchmarkNode implements StateMachine {
 
   private static String formatLatency(Recorder recorder) {
     Histogram nanos = recorder.getIntervalHistogram();
-    return " %d %d %d"
-        .formatted(
-            nanos.getTotalCount(), nanos.getValueAtPercentile(50), nanos.getValueAtPercentile(99));
+    return String.format(
+        Locale.ROOT,
+        " %d %d %d",
+        nanos.getTotalCount(),
+        nanos.getValueAtPercentile(50),
+        nanos.getValueAtPercentile(99));
   }
 
   private void appendEntry() {

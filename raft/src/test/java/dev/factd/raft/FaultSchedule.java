@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -100,8 +101,11 @@ final class FaultSchedule {
         continue;
       }
       output.printf(
+          Locale.ROOT,
           "node %d has %d values; %s%n",
-          nodeId, running.state().getValues().size(), running.group().describeRecovery());
+          nodeId,
+          running.state().getValues().size(),
+          running.group().describeRecovery());
     }
     NodeManager.getInstance()
         .getNodesByGroupId("group-" + cluster.groupId)
@@ -125,8 +129,13 @@ final class FaultSchedule {
 
   private void injectFault(Fault fault, int nodeId) throws IOException {
     events.add(
-        "%s: node %d, leader %s, mayLoseDisk %b"
-            .formatted(fault, nodeId, cluster.findLeader(), mayLoseDisk));
+        String.format(
+            Locale.ROOT,
+            "%s: node %d, leader %s, mayLoseDisk %b",
+            fault,
+            nodeId,
+            cluster.findLeader(),
+            mayLoseDisk));
     switch (fault) {
       case ISOLATE -> cluster.isolateNode(nodeId);
       case PAUSE_INBOUND_LINKS, PAUSE_OUTBOUND_LINKS -> {
@@ -198,7 +207,9 @@ final class FaultSchedule {
         cluster.getNode(nodeId).group().changeMembers(target);
         for (int index = 0; index < appendsPerStep && cluster.getState(nodeId).isLeader; index++) {
           cluster.appendValue(
-              nodeId, cluster.getLeaderTerm(nodeId), "%-4000d".formatted(appendCount++));
+              nodeId,
+              cluster.getLeaderTerm(nodeId),
+              String.format(Locale.ROOT, "%-4000d", appendCount++));
         }
       }
       Thread.sleep(10);

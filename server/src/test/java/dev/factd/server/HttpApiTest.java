@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -140,7 +141,8 @@ final class HttpApiTest {
             202,
             "POST",
             "/v1/acknowledgements/audit",
-            "{'shard':%d,'version':%d}".formatted(entry.getKey(), entry.getValue()));
+            String.format(
+                Locale.ROOT, "{'shard':%d,'version':%d}", entry.getKey(), entry.getValue()));
       }
       TestCluster.createWait()
           .untilAsserted(

@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -68,8 +69,10 @@ final class HttpLimitsTest {
   void refusesABodyWhileOthersFillTheBuffers() throws Exception {
     HttpRequest.Builder request = cluster.createRequest(0, "POST", "/v1/get", "{}");
     String header =
-        "POST /v1/get HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
-            .formatted(16 << 20);
+        String.format(
+            Locale.ROOT,
+            "POST /v1/get HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n",
+            16 << 20);
     // Eight uploads fill the buffers. One that overlaps a probe is refused, so each probe adds one.
     TestCluster.createWait()
         .until(

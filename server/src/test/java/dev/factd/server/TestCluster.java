@@ -24,6 +24,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -179,7 +180,10 @@ public final class TestCluster implements AutoCloseable {
 
   String formatNodes() {
     return IntStream.range(0, nodeCount)
-        .mapToObj(id -> "%d=%s:%d:%d".formatted(id, HOST, getClientPort(id), getPeerPort(id)))
+        .mapToObj(
+            id ->
+                String.format(
+                    Locale.ROOT, "%d=%s:%d:%d", id, HOST, getClientPort(id), getPeerPort(id)))
         .collect(joining(","));
   }
 

@@ -17,6 +17,7 @@ import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.Scheduler.TraceLevel;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,13 +37,14 @@ public final class Simulation {
       return runPhases(scheduler, seed % 3 == 0, barrierModes);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
-          "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --barrier %s --trace API"
-              .formatted(
-                  seed,
-                  scheduler.getTimeNanos() / Scheduler.MILLISECOND,
-                  error instanceof Invariant.Violation ? error.getMessage() : error,
-                  seed,
-                  barrierModes.stream().map(BarrierMode::toString).collect(joining(","))),
+          String.format(
+              Locale.ROOT,
+              "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --barrier %s --trace API",
+              seed,
+              scheduler.getTimeNanos() / Scheduler.MILLISECOND,
+              error instanceof Invariant.Violation ? error.getMessage() : error,
+              seed,
+              barrierModes.stream().map(BarrierMode::toString).collect(joining(","))),
           error);
     }
   }

@@ -1,6 +1,7 @@
 package dev.factd.transport;
 
 import java.net.ProtocolException;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -36,13 +37,18 @@ public final class ClusterUid {
     }
     if (expected != 0) {
       throw new ProtocolException(
-          "the peer has cluster uid %d, expected %d: one of the two clusters was founded again on empty disks"
-              .formatted(hello.clusterUid(), expected));
+          String.format(
+              Locale.ROOT,
+              "the peer has cluster uid %d, expected %d: one of the two clusters was founded again on empty disks",
+              hello.clusterUid(),
+              expected));
     }
     if (!founderIds.isEmpty() && !founderIds.contains(hello.senderId())) {
       throw new ProtocolException(
-          "node %d belongs to an existing cluster, but is not in --nodes; to join it without another founding node, use --address"
-              .formatted(hello.senderId()));
+          String.format(
+              Locale.ROOT,
+              "node %d belongs to an existing cluster, but is not in --nodes; to join it without another founding node, use --address",
+              hello.senderId()));
     }
   }
 }

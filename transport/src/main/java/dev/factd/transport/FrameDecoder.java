@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
       if (length > maxPayloadBytes) {
         input.skipBytes(input.readableBytes());
         throw new TooLongFrameException(
-            "frame length %d exceeds %d bytes; check that both nodes use TLS, or neither"
-                .formatted(length, maxPayloadBytes));
+            String.format(
+                Locale.ROOT,
+                "frame length %d exceeds %d bytes; check that both nodes use TLS, or neither",
+                length,
+                maxPayloadBytes));
       }
       frame = new Frame(input.readUnsignedByte(), new byte[(int) length]);
       filledByteCount = 0;

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -47,7 +48,12 @@ final class CommandCalls {
     String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException(
-          "%s exited with status %d: %s".formatted(command.get(1), process.exitValue(), errors));
+          String.format(
+              Locale.ROOT,
+              "%s exited with status %d: %s",
+              command.get(1),
+              process.exitValue(),
+              errors));
     }
   }
 

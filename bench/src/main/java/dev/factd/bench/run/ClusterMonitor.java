@@ -5,6 +5,7 @@ import dev.factd.client.FactdException;
 import dev.factd.launcher.LocalNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,7 +60,12 @@ final class ClusterMonitor implements AutoCloseable {
         lastChangeNanos = System.nanoTime();
       } else if (System.nanoTime() - lastChangeNanos > PROGRESS_TIMEOUT.toNanos()) {
         throw new TimeoutException(
-            "%s: no progress for %d s: %s".formatted(phase, PROGRESS_TIMEOUT.toSeconds(), counts));
+            String.format(
+                Locale.ROOT,
+                "%s: no progress for %d s: %s",
+                phase,
+                PROGRESS_TIMEOUT.toSeconds(),
+                counts));
       }
       printPeriodically(phase, progress);
       Thread.sleep(WAIT_POLL_INTERVAL);

@@ -6,6 +6,7 @@ import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.protocol.Topology;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /** The statuses of the nodes that answered, and the newest leader's status of each shard. */
@@ -64,14 +65,15 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
   }
 
   String formatCounts() {
-    return "%,d records, %,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders"
-        .formatted(
-            getEvidenceCount(),
-            sumFacts(),
-            sumStaleFacts(),
-            sumCommits(),
-            sumSubscriberLag(),
-            leaders.size(),
-            getTopology().getShardsCount());
+    return String.format(
+        Locale.ROOT,
+        "%,d records, %,d facts, %,d stale, %,d commits, subscriber lag %,d, %d of %d shard leaders",
+        getEvidenceCount(),
+        sumFacts(),
+        sumStaleFacts(),
+        sumCommits(),
+        sumSubscriberLag(),
+        leaders.size(),
+        getTopology().getShardsCount());
   }
 }

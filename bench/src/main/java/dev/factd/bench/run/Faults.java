@@ -140,12 +140,13 @@ public final class Faults {
   private synchronized void checkAlive(LocalNode node) throws IOException {
     if (!nodesExpectedToExit.contains(node.getId()) && !node.isAlive()) {
       throw new IOException(
-          "Node %d exited with status %d. The end of %s:\n%s"
-              .formatted(
-                  node.getId(),
-                  node.getProcess().getExitCode(),
-                  node.getLogFile(),
-                  node.getProcess().readLogTail()));
+          String.format(
+              Locale.ROOT,
+              "Node %d exited with status %d. The end of %s:\n%s",
+              node.getId(),
+              node.getProcess().getExitCode(),
+              node.getLogFile(),
+              node.getProcess().readLogTail()));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.protocol.ShardStatus;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -36,8 +37,11 @@ final class GraphLoader {
     long recordCount = progress.getEvidenceCount();
     if (progress.sumFacts() > 0 || recordCount > 0) {
       throw new IllegalArgumentException(
-          "The cluster must be empty, but holds %d facts and %d evidence records"
-              .formatted(progress.sumFacts(), recordCount));
+          String.format(
+              Locale.ROOT,
+              "The cluster must be empty, but holds %d facts and %d evidence records",
+              progress.sumFacts(),
+              recordCount));
     }
   }
 

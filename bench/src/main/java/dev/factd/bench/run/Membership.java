@@ -7,6 +7,7 @@ import dev.factd.protocol.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
@@ -53,7 +54,8 @@ public final class Membership {
       while (topology.getIsRebalancing() || topology.getRevision() < acceptedRevision) {
         if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw new TimeoutException(
-              "%s %d has not finished: %s".formatted(type, node.getId(), topology));
+              String.format(
+                  Locale.ROOT, "%s %d has not finished: %s", type, node.getId(), topology));
         }
         Thread.sleep(POLL_INTERVAL);
         topology = client.getTopology();

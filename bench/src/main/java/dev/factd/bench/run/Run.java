@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -154,7 +155,10 @@ public final class Run implements AutoCloseable {
     Interval measurement = window;
     long originNanos = measurement == null ? creationNanos : measurement.startNanos();
     progress.printf(
-        "%7.1f s  %s%n", (System.nanoTime() - originNanos) / 1e9, format.formatted(arguments));
+        Locale.ROOT,
+        "%7.1f s  %s%n",
+        (System.nanoTime() - originNanos) / 1e9,
+        format.formatted(arguments));
     progress.flush();
   }
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +54,21 @@ final class Scenario {
           && nodeCount - countEarlierEvents(workload, event, Event.RemoveNode.class)
               <= workload.cluster().replicaCount()) {
         throw new WorkloadException(
-            "events[%d]: remove_node would leave fewer nodes than cluster.replicas (%d)"
-                .formatted(index, workload.cluster().replicaCount()));
+            String.format(
+                Locale.ROOT,
+                "events[%d]: remove_node would leave fewer nodes than cluster.replicas (%d)",
+                index,
+                workload.cluster().replicaCount()));
       }
       for (Event.Target target : listTargets(event)) {
         if (target.index() >= nodeCount) {
           throw new WorkloadException(
-              "events[%d]: target %d is not below cluster.nodes plus the added nodes (%d)"
-                  .formatted(index, target.index(), nodeCount));
+              String.format(
+                  Locale.ROOT,
+                  "events[%d]: target %d is not below cluster.nodes plus the added nodes (%d)",
+                  index,
+                  target.index(),
+                  nodeCount));
         }
       }
     }

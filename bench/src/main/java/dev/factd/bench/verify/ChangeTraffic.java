@@ -16,6 +16,7 @@ import dev.factd.protocol.Put;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -144,8 +145,11 @@ final class ChangeTraffic {
       DefineResponse response = client.define(createDefinition(fact, parameter));
       if (response.getConflictingKeysCount() > 0) {
         throw new IllegalStateException(
-            "The define of %s conflicts with a definition that revision %d deleted"
-                .formatted(graph.getFactKey(fact), delete.revision()));
+            String.format(
+                Locale.ROOT,
+                "The define of %s conflicts with a definition that revision %d deleted",
+                graph.getFactKey(fact),
+                delete.revision()));
       }
     }
     run.getHistory()

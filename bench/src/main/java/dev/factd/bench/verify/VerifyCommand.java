@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -118,13 +119,13 @@ public final class VerifyCommand implements Callable<Integer> {
     try {
       report = BenchRunner.runWorkload(workload, options, actions, commandLine.getErr());
     } catch (ExecutionException e) {
-      output.printf("Seed %d failed: %s%n", seed, e.getMessage());
+      output.printf(Locale.ROOT, "Seed %d failed: %s%n", seed, e.getMessage());
       output.flush();
       return 1;
     }
     putFaultCounts(report.json(), workload, scheduler.getInjectedFaults());
     for (JsonNode timeout : report.json().path("timeouts")) {
-      output.printf("Seed %d failed: %s%n", seed, timeout.asText());
+      output.printf(Locale.ROOT, "Seed %d failed: %s%n", seed, timeout.asText());
     }
     output.print(report.formatSummary());
     output.printf(
@@ -143,7 +144,11 @@ public final class VerifyCommand implements Callable<Integer> {
     requireOption(nodes == 3 || nodes == 5, "--nodes must be 3 or 5, but is " + nodes);
     requireOption(
         replicaCount == 3 || replicaCount == nodes,
-        "--replicas must be 3 or the node count (%d), but is %d".formatted(nodes, replicaCount));
+        String.format(
+            Locale.ROOT,
+            "--replicas must be 3 or the node count (%d), but is %d",
+            nodes,
+            replicaCount));
     return new Workload.Cluster(nodes, replicaCount);
   }
 

@@ -63,8 +63,12 @@ public final class WorkloadParser {
     } catch (JsonProcessingException e) {
       JsonLocation location = Objects.requireNonNullElse(e.getLocation(), JsonLocation.NA);
       throw new WorkloadException(
-          "invalid JSON at line %d, column %d: %s"
-              .formatted(location.getLineNr(), location.getColumnNr(), e.getOriginalMessage()));
+          String.format(
+              Locale.ROOT,
+              "invalid JSON at line %d, column %d: %s",
+              location.getLineNr(),
+              location.getColumnNr(),
+              e.getOriginalMessage()));
     }
   }
 

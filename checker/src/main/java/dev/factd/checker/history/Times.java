@@ -1,5 +1,7 @@
 package dev.factd.checker.history;
 
+import java.util.Locale;
+
 /**
  * Times of a history that has been read. The high bits of each time identify its clock, so sorting
  * groups times by clock, and times of different clocks are never ordered by {@link #isBefore}.
@@ -42,7 +44,7 @@ public final class Times {
       return time == NEVER ? "never" : "unknown";
     }
     int clockIndex = (int) (time >>> CLOCK_SHIFT);
-    String seconds = "%.6fs".formatted((time - getOrigin(clockIndex)) / 1e9);
+    String seconds = String.format(Locale.ROOT, "%.6fs", (time - getOrigin(clockIndex)) / 1e9);
     return clockIndex == 0 ? seconds : seconds + "@clock" + clockIndex;
   }
 }

@@ -137,13 +137,14 @@ public final class BackupCommand {
       for (NodeInfo node : nodes) {
         String peerAddress = node.getPeerAddress();
         text.append(
-            "\n  factd server --cluster-id %s --node-id %d --data-directory %s --address %s%s"
-                .formatted(
-                    result.clusterId(),
-                    node.getId(),
-                    restorer.resolveDataDirectory(node.getId()),
-                    node.getClientAddress(),
-                    peerAddress.substring(peerAddress.lastIndexOf(':'))));
+            String.format(
+                Locale.ROOT,
+                "\n  factd server --cluster-id %s --node-id %d --data-directory %s --address %s%s",
+                result.clusterId(),
+                node.getId(),
+                restorer.resolveDataDirectory(node.getId()),
+                node.getClientAddress(),
+                peerAddress.substring(peerAddress.lastIndexOf(':'))));
       }
       text.append(
           "\nA backup has no credentials or configuration. Add --security-directory and your other options.");

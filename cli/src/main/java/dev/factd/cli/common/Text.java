@@ -29,7 +29,8 @@ public final class Text {
     // JSON leaves U+007F to U+009F unescaped.
     return CONTROL
         .matcher(ProtoJson.format(text))
-        .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
+        .replaceAll(
+            match -> String.format(Locale.ROOT, "\\\\u%04X", (int) match.group().charAt(0)));
   }
 
   public static String formatCount(long count) {

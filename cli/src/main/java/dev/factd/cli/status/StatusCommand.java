@@ -20,6 +20,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,7 +77,8 @@ public final class StatusCommand extends ClientCommand {
 
   private void printProgress(ClusterSummary summary, long commitsPerSecond) {
     String time =
-        LocalTime.now(ZoneId.systemDefault()).format(DateTimeFormatter.ofPattern("HH:mm:ss"));
+        LocalTime.now(ZoneId.systemDefault())
+            .format(DateTimeFormatter.ofPattern("HH:mm:ss", Locale.ROOT));
     String counters =
         "%s  stale %9s  leased %7s  commits/s %9s  held writes %s  revision %s"
             .formatted(

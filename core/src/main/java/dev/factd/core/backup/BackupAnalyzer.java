@@ -6,6 +6,7 @@ import dev.factd.core.wire.RootSnapshotHeader;
 import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -26,8 +27,11 @@ public final class BackupAnalyzer {
     if (backup.getSweptRevision() < root.getDroppedThrough()) {
       throw new InconsistentBackupException(
           shard,
-          "is swept through revision %d, but the evidence lacks the tombstones through %d"
-              .formatted(backup.getSweptRevision(), root.getDroppedThrough()));
+          String.format(
+              Locale.ROOT,
+              "is swept through revision %d, but the evidence lacks the tombstones through %d",
+              backup.getSweptRevision(),
+              root.getDroppedThrough()));
     }
     long newestRevision = backup.getSweptRevision();
     LongList hashes = backup.collectHashes();
@@ -42,8 +46,11 @@ public final class BackupAnalyzer {
     if (newestRevision > root.getRevision()) {
       throw new InconsistentBackupException(
           shard,
-          "reflects revision %d, but the evidence ends at revision %d"
-              .formatted(newestRevision, root.getRevision()));
+          String.format(
+              Locale.ROOT,
+              "reflects revision %d, but the evidence ends at revision %d",
+              newestRevision,
+              root.getRevision()));
     }
     factCount += hashes.size();
     highestVersion = Math.max(highestVersion, backup.getLastVersion());
@@ -56,7 +63,9 @@ public final class BackupAnalyzer {
         Slots.getShard(record.getKey().toByteArray(), root.getLayout().getShardsCount());
     if (expectedShard != shard) {
       throw new InconsistentBackupException(
-          shard, "has fact '%s' of shard %d".formatted(record.getKeyText(), expectedShard));
+          shard,
+          String.format(
+              Locale.ROOT, "has fact '%s' of shard %d", record.getKeyText(), expectedShard));
     }
     if (backup.hasMissingSegment(record.getListedClosure())) {
       throw new InconsistentBackupException(

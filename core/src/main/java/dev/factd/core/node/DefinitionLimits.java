@@ -10,6 +10,7 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,8 +38,10 @@ final class DefinitionLimits {
       if (fullShards.get(shard)) {
         throw new RequestException(
             ErrorCode.ERROR_CODE_OVERLOADED,
-            "the node that leads shard %d has reached max-stale-facts; workers must repair facts before more are defined"
-                .formatted(shard));
+            String.format(
+                Locale.ROOT,
+                "the node that leads shard %d has reached max-stale-facts; workers must repair facts before more are defined",
+                shard));
       }
     }
   }

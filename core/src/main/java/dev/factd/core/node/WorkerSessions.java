@@ -10,6 +10,7 @@ import dev.factd.protocol.Limits;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -35,8 +36,11 @@ final class WorkerSessions {
     if (totalCount > Limits.MAX_FUNCTION_COUNT) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_OVERLOADED,
-          "the connected workers would offer %d distinct functions; the limit is %d"
-              .formatted(totalCount, Limits.MAX_FUNCTION_COUNT));
+          String.format(
+              Locale.ROOT,
+              "the connected workers would offer %d distinct functions; the limit is %d",
+              totalCount,
+              Limits.MAX_FUNCTION_COUNT));
     }
     functionNames.addAll(names);
     sessions.add(session);

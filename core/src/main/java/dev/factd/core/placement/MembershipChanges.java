@@ -7,6 +7,7 @@ import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NodeInfo;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -44,8 +45,12 @@ public final class MembershipChanges {
     int remainingCount = next.getNodesCount() - next.getLeavingNodesCount();
     checkState(
         request.hasAdd() || remainingCount >= layout.getReplicaCount(),
-        "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it"
-            .formatted(request.getRemove(), remainingCount, layout.getReplicaCount()));
+        String.format(
+            Locale.ROOT,
+            "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it",
+            request.getRemove(),
+            remainingCount,
+            layout.getReplicaCount()));
     return Optional.of(next.toBuilder().setGeneration(layout.getGeneration() + 1).build());
   }
 

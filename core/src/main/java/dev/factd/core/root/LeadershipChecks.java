@@ -4,6 +4,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.root.Barrier.LeaderClaim;
 import dev.factd.core.wire.Sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -76,7 +77,11 @@ final class LeadershipChecks {
       if (group != null && term > group.claim.term() && term != ConsensusGroup.RECOVERING) {
         group.waiters.refuseWaiters(
             localReply.getRound(),
-            "term %d of group %d has ended".formatted(group.claim.term(), group.claim.groupId()));
+            String.format(
+                Locale.ROOT,
+                "term %d of group %d has ended",
+                group.claim.term(),
+                group.claim.groupId()));
       }
     }
   }

@@ -20,6 +20,7 @@ import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -149,8 +150,11 @@ final class Committer {
     Task task = lease.task;
     if (result.getValue().size() > Limits.MAX_VALUE_BYTES) {
       String message =
-          "the value has %d bytes; the limit is %d"
-              .formatted(result.getValue().size(), Limits.MAX_VALUE_BYTES);
+          String.format(
+              Locale.ROOT,
+              "the value has %d bytes; the limit is %d",
+              result.getValue().size(),
+              Limits.MAX_VALUE_BYTES);
       failLease(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }

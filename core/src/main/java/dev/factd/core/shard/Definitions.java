@@ -16,6 +16,7 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +104,11 @@ final class Definitions {
         ? ShardReply.newBuilder()
         : RequestServer.createErrorReply(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-            "shard %d would have more than %d functions with a stale fact or a worker; put what varies between facts in their parameters"
-                .formatted(leader.shard, Limits.MAX_FUNCTION_COUNT));
+            String.format(
+                Locale.ROOT,
+                "shard %d would have more than %d functions with a stale fact or a worker; put what varies between facts in their parameters",
+                leader.shard,
+                Limits.MAX_FUNCTION_COUNT));
   }
 
   private static Definition withoutHints(Definition definition) {

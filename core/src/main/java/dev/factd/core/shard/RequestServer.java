@@ -8,6 +8,7 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.Limits;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Dispatches the requests that nodes send to a shard leader. Runs on the shard loop. */
@@ -90,11 +91,12 @@ final class RequestServer {
         ? ShardReply.newBuilder().setExplain(response)
         : createErrorReply(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-            "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs"
-                .formatted(
-                    response.getSerializedSize(),
-                    response.getTransitiveEvidenceCount(),
-                    MAX_EXPLAIN_BYTES));
+            String.format(
+                Locale.ROOT,
+                "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs",
+                response.getSerializedSize(),
+                response.getTransitiveEvidenceCount(),
+                MAX_EXPLAIN_BYTES));
   }
 
   static ShardReply.Builder createErrorReply(ErrorCode code, String message) {

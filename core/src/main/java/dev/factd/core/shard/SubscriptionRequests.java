@@ -6,6 +6,7 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.UnsubscribeRequest;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /**
@@ -40,8 +41,12 @@ final class SubscriptionRequests {
     if (stored != null && !stored.prefix().equals(request.getPrefix())) {
       return RequestServer.createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-          "shard %d has subscription %s with prefix \"%s\""
-              .formatted(leader.shard, name, stored.prefix()));
+          String.format(
+              Locale.ROOT,
+              "shard %d has subscription %s with prefix \"%s\"",
+              leader.shard,
+              name,
+              stored.prefix()));
     }
     if (outbox.getChanges().hasChangeSince(name, request.getRequestId())) {
       return ShardReply.newBuilder();

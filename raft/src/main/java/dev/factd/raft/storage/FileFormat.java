@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /** The preamble of every file: a magic number, the format version and a checksum of both. */
@@ -50,8 +51,12 @@ enum FileFormat {
           && hasValidChecksum(preamble)
           && preamble.getInt(Integer.BYTES) > VERSION) {
         throw new IOException(
-            "%s has format version %d, but this build reads version %d; run a newer factd"
-                .formatted(file, preamble.getInt(Integer.BYTES), VERSION));
+            String.format(
+                Locale.ROOT,
+                "%s has format version %d, but this build reads version %d; run a newer factd",
+                file,
+                preamble.getInt(Integer.BYTES),
+                VERSION));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
@@ -39,8 +40,12 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
     } catch (DamagedDataException e) {
       if (!isReplaceable) {
         throw new IOException(
-            "%s. Group %d has no other replica to recover from; restore %s from a backup"
-                .formatted(e.getMessage(), groupId, dataDirectory),
+            String.format(
+                Locale.ROOT,
+                "%s. Group %d has no other replica to recover from; restore %s from a backup",
+                e.getMessage(),
+                groupId,
+                dataDirectory),
             e);
       }
       Path target = moveGroup(dataDirectory, "damaged", groupId);
@@ -78,7 +83,12 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
     }
     if (!errors.isEmpty()) {
       throw new IOException(
-          "cannot write group %d in %s: %s".formatted(groupId, dataDirectory, errors.getFirst()),
+          String.format(
+              Locale.ROOT,
+              "cannot write group %d in %s: %s",
+              groupId,
+              dataDirectory,
+              errors.getFirst()),
           errors.getFirst());
     }
   }

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 
@@ -59,7 +60,7 @@ final class Segment implements Closeable {
   }
 
   static Segment create(Disk disk, Path directory, long firstIndex) throws IOException {
-    Path file = directory.resolve("%020d.segment".formatted(firstIndex));
+    Path file = directory.resolve(String.format(Locale.ROOT, "%020d.segment", firstIndex));
     ByteBuffer header = FileFormat.SEGMENT.allocateBuffer(HEADER_BYTES - FileFormat.PREAMBLE_BYTES);
     header.putLong(firstIndex).putLong(ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE);
     disk.replaceFile(file, FileFormat.appendChecksum(header).flip());
@@ -138,7 +139,8 @@ final class Segment implements Closeable {
     for (LogEntry entry : entries) {
       if (entry.getId().getIndex() != getNextIndex()) {
         throw new IOException(
-            "%s: expected entry %d, got %s".formatted(file, getNextIndex(), entry.getId()));
+            String.format(
+                Locale.ROOT, "%s: expected entry %d, got %s", file, getNextIndex(), entry.getId()));
       }
       addRecordOffset(Math.toIntExact(endOffset + buffer.position()));
       ByteBuffer body = EntryCodec.encodeBody(entry);
@@ -191,7 +193,8 @@ final class Segment implements Closeable {
 
   private DamagedDataException createDamageException(long index, int offset) {
     return new DamagedDataException(
-        file, "entry %d at offset %d fails its checksum".formatted(index, offset));
+        file,
+        String.format(Locale.ROOT, "entry %d at offset %d fails its checksum", index, offset));
   }
 
   private synchronized void addRecordOffset(int offset) {

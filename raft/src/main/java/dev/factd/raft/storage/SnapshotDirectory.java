@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,9 @@ public final class SnapshotDirectory {
 
   /** Returns the file for a download, and deletes those of other downloads. */
   Path prepareDownload(long index, int checksum) throws IOException {
-    Path path = directory.resolve("%020d-%08x%s".formatted(index, checksum, DOWNLOAD_SUFFIX));
+    Path path =
+        directory.resolve(
+            String.format(Locale.ROOT, "%020d-%08x%s", index, checksum, DOWNLOAD_SUFFIX));
     for (Path download : listDownloads()) {
       if (!download.equals(path)) {
         Files.delete(download);
@@ -115,6 +118,6 @@ public final class SnapshotDirectory {
   }
 
   private Path resolveSnapshot(long index) {
-    return directory.resolve("%020d.snapshot".formatted(index));
+    return directory.resolve(String.format(Locale.ROOT, "%020d.snapshot", index));
   }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +63,13 @@ public final class SnapshotDownload extends SnapshotCopier {
   }
 
   static String formatUri(int nodeId, SnapshotFile file) {
-    return "snapshot:%d/%d/%d/%d"
-        .formatted(nodeId, file.getIndex(), file.fileBytes(), file.checksum());
+    return String.format(
+        Locale.ROOT,
+        "snapshot:%d/%d/%d/%d",
+        nodeId,
+        file.getIndex(),
+        file.fileBytes(),
+        file.checksum());
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -55,8 +56,12 @@ public final class BackupDirectory {
   public static void checkFormatVersion(String source, int version) throws IOException {
     if (version != DataDirectory.FORMAT_VERSION) {
       throw new IOException(
-          "%s has format version %d, but this build reads version %d"
-              .formatted(source, version, DataDirectory.FORMAT_VERSION));
+          String.format(
+              Locale.ROOT,
+              "%s has format version %d, but this build reads version %d",
+              source,
+              version,
+              DataDirectory.FORMAT_VERSION));
     }
   }
 

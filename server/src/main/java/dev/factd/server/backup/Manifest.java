@@ -11,6 +11,7 @@ import dev.factd.raft.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -72,14 +73,15 @@ record Manifest(
     FileDigest actual = FileDigest.computeDigest(file);
     if (!actual.equals(expected)) {
       throw new IOException(
-          "%s is damaged: it has %d bytes with SHA-256 %s, but %s lists %d bytes with %s"
-              .formatted(
-                  file,
-                  actual.byteCount,
-                  actual.sha256,
-                  FILE_NAME,
-                  expected.byteCount,
-                  expected.sha256));
+          String.format(
+              Locale.ROOT,
+              "%s is damaged: it has %d bytes with SHA-256 %s, but %s lists %d bytes with %s",
+              file,
+              actual.byteCount,
+              actual.sha256,
+              FILE_NAME,
+              expected.byteCount,
+              expected.sha256));
     }
   }
 }

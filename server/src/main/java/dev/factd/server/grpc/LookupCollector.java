@@ -9,6 +9,7 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -47,8 +48,11 @@ public final class LookupCollector {
   static RequestException createKeyCountError(LookupRequest request) {
     return new RequestException(
         ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-        "the lookup has %d keys, but the limit is %d"
-            .formatted(request.getKeysCount(), Limits.MAX_BATCH_COUNT));
+        String.format(
+            Locale.ROOT,
+            "the lookup has %d keys, but the limit is %d",
+            request.getKeysCount(),
+            Limits.MAX_BATCH_COUNT));
   }
 
   private synchronized void addResults(LookupResponse response) {

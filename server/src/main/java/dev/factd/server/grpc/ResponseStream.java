@@ -9,6 +9,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -196,8 +197,11 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     if (isOverflowed) {
       closeWithStatus(
           Status.RESOURCE_EXHAUSTED.withDescription(
-              "unread responses exceed %d bytes on the stream, or %d bytes on the node"
-                  .formatted(MAX_UNSENT_BYTES, ResponseBudget.MAX_BYTES)));
+              String.format(
+                  Locale.ROOT,
+                  "unread responses exceed %d bytes on the stream, or %d bytes on the node",
+                  MAX_UNSENT_BYTES,
+                  ResponseBudget.MAX_BYTES)));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.factd.server.security.NodeCredentials;
 import dev.factd.server.security.Role;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -111,8 +112,12 @@ final class NoticeRoutes {
     if (senders.isEmpty()) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-          "no open stream of subscription '%s' on this node has sent version %d of shard %d"
-              .formatted(call.getKey(), version, shard));
+          String.format(
+              Locale.ROOT,
+              "no open stream of subscription '%s' on this node has sent version %d of shard %d",
+              call.getKey(),
+              version,
+              shard));
     }
     senders.forEach(stream -> stream.consumer().join().acknowledge(shard, version));
     call.sendJson(202, Map.of());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,7 +171,7 @@ final class ServerOptionsTest {
 
   private static String formatNodes(int nodeCount) {
     return IntStream.range(0, nodeCount)
-        .mapToObj(id -> "%d=127.0.0.1:%d:%d".formatted(id, 7000 + id, 7100 + id))
+        .mapToObj(id -> String.format(Locale.ROOT, "%d=127.0.0.1:%d:%d", id, 7000 + id, 7100 + id))
         .collect(joining(",", "--nodes ", ""));
   }
 

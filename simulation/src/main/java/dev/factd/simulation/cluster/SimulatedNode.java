@@ -20,6 +20,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +101,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
     cluster.getScheduler().tracePeerMessage(() -> nodeId + " -> " + receiverId + " " + message);
     if (message.getSerializedSize() > Limits.MAX_MESSAGE_BYTES) {
       throw new IllegalStateException(
-          "the transport would drop a %s message of %d bytes"
-              .formatted(message.getMessageCase(), message.getSerializedSize()));
+          String.format(
+              Locale.ROOT,
+              "the transport would drop a %s message of %d bytes",
+              message.getMessageCase(),
+              message.getSerializedSize()));
     }
     // The transport also reaches a node that has connected to this one.
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {

@@ -56,6 +56,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -392,7 +393,12 @@ public final class RecordingNode implements NodeApi {
   private void traceMessage(String action, Object message) {
     scheduler.trace(
         () ->
-            "node %d %s %s %s"
-                .formatted(probe.getNodeId(), action, message.getClass().getSimpleName(), message));
+            String.format(
+                Locale.ROOT,
+                "node %d %s %s %s",
+                probe.getNodeId(),
+                action,
+                message.getClass().getSimpleName(),
+                message));
   }
 }

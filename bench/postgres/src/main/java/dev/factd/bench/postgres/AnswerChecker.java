@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +48,8 @@ final class AnswerChecker {
   void checkNoticeCount(long noticeCount, long commitCount) {
     if (noticeCount != commitCount) {
       reportViolation(
-          "a subscriber got %d notices for %d commits".formatted(noticeCount, commitCount));
+          String.format(
+              Locale.ROOT, "a subscriber got %d notices for %d commits", noticeCount, commitCount));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.factd.bench.workload.WorkloadException;
 import dev.factd.bench.workload.WorkloadParser;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,8 +81,11 @@ public final class BaselineCommand implements Callable<Integer> {
           .put("violation_count", checker.getViolationCount());
       Files.writeString(reportFile, report.toPrettyString() + "\n");
       printProgress(
-          "checked %d answers, %d violations"
-              .formatted(checker.getCheckedCount(), checker.getViolationCount()));
+          String.format(
+              Locale.ROOT,
+              "checked %d answers, %d violations",
+              checker.getCheckedCount(),
+              checker.getViolationCount()));
       return checker.getViolationCount() == 0 ? 0 : 1;
     }
   }

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -83,8 +84,12 @@ final class Subscriber {
     }
     if (recoveredFacts.cardinality() != dependents.getCount()) {
       throw new IllegalStateException(
-          "Subscriber %d has notices for %d of %d dependents"
-              .formatted(id, recoveredFacts.cardinality(), dependents.getCount()));
+          String.format(
+              Locale.ROOT,
+              "Subscriber %d has notices for %d of %d dependents",
+              id,
+              recoveredFacts.cardinality(),
+              dependents.getCount()));
     }
     return recoveryNanos;
   }

@@ -58,7 +58,11 @@ final class Comparison {
     }
     long failedCount = runs.stream().filter(run -> !run.isSuccessful()).count();
     return table
-        + "Failed runs, left out of the medians: %d of %d.\n".formatted(failedCount, runs.size());
+        + String.format(
+            Locale.ROOT,
+            "Failed runs, left out of the medians: %d of %d.\n",
+            failedCount,
+            runs.size());
   }
 
   ObjectNode toJson() {
