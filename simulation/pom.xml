@@ -14,6 +14,10 @@
       <artifactId>factd-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-bench</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

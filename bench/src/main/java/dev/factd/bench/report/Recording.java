@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.graph.Dependents;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.run.Measurements;
-import dev.factd.bench.run.Run;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.sample.NoticeSample;
@@ -26,13 +25,13 @@ import java.util.stream.IntStream;
 final class Recording {
   private static final long NEVER = Long.MAX_VALUE;
 
-  final Run run;
+  final MeasuredRun run;
   final Samples<LookupSample> lookups;
   final Samples<AttemptSample> attempts;
   final Samples<NoticeSample> notices;
   final Commits commits;
 
-  Recording(Run run) throws IOException {
+  Recording(MeasuredRun run) throws IOException {
     this.run = run;
     lookups = new Samples<>(run.getHistoryDirectory(), LookupSample.FORMAT);
     attempts = new Samples<>(run.getHistoryDirectory(), AttemptSample.FORMAT);

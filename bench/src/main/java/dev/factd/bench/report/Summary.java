@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Formats the key figures of a report, with one line for each storm, churn and fault. */
-final class Summary {
+public final class Summary {
   private static final int MAX_VIOLATION_COUNT = 10;
 
   /** In a template, {a/b} stands for that field of the report. */
@@ -89,13 +89,16 @@ final class Summary {
   }
 
   private void appendLine(JsonNode figures, String template) {
-    text.append(
-            FIELD
-                .matcher(template)
-                .replaceAll(
-                    field ->
-                        Matcher.quoteReplacement(formatValue(figures.at("/" + field.group(1))))))
-        .append('\n');
+    text.append(formatLine(figures, template));
+  }
+
+  /** Returns a line in which each {a/b} of {@code template} is that field of {@code figures}. */
+  public static String formatLine(JsonNode figures, String template) {
+    return FIELD
+            .matcher(template)
+            .replaceAll(
+                field -> Matcher.quoteReplacement(formatValue(figures.at("/" + field.group(1)))))
+        + "\n";
   }
 
   private static String formatValue(JsonNode value) {

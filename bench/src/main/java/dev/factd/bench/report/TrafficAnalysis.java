@@ -3,7 +3,6 @@ package dev.factd.bench.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.run.Measurements;
-import dev.factd.bench.run.Run;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.timing.Interval;
@@ -19,13 +18,13 @@ import java.util.stream.Collectors;
 
 /** Computes the figures of an open-loop run from its samples, on all cores. */
 public final class TrafficAnalysis {
-  private final Run run;
+  private final MeasuredRun run;
   private final Measurements measurements;
   private final Interval window;
   private final Recording recording;
 
   /** The participants of {@code run} must have finished. */
-  public TrafficAnalysis(Run run) throws IOException {
+  public TrafficAnalysis(MeasuredRun run) throws IOException {
     this.run = run;
     measurements = run.getMeasurements();
     window = run.getWindow();

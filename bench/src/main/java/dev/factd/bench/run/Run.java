@@ -3,6 +3,7 @@ package dev.factd.bench.run;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.factd.bench.graph.Graph;
+import dev.factd.bench.report.MeasuredRun;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.HistoryWriter;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The processes and shared state of one run. Thread-safe. The thread that creates it owns the run,
  * and is interrupted when a thread from {@link #startThread} fails.
  */
-public final class Run implements AutoCloseable {
+public final class Run implements MeasuredRun, AutoCloseable {
   /** The history's clock id of the coordinator and of local participants. */
   public static final long COORDINATOR_CLOCK_ID = 0;
 
@@ -80,6 +81,7 @@ public final class Run implements AutoCloseable {
     }
   }
 
+  @Override
   public Workload getWorkload() {
     return workload;
   }
@@ -88,10 +90,12 @@ public final class Run implements AutoCloseable {
     return options;
   }
 
+  @Override
   public Graph getGraph() {
     return graph;
   }
 
+  @Override
   public Measurements getMeasurements() {
     return measurements;
   }
@@ -101,6 +105,7 @@ public final class Run implements AutoCloseable {
     return directory;
   }
 
+  @Override
   public Path getHistoryDirectory() {
     return directory.resolve("history");
   }
@@ -128,11 +133,13 @@ public final class Run implements AutoCloseable {
   }
 
   /** The topology before the load. */
+  @Override
   public Topology getTopology() {
     return topology;
   }
 
   /** The scheduled interval of the traffic. Known from shortly before it starts. */
+  @Override
   public Interval getWindow() {
     return Objects.requireNonNull(window);
   }

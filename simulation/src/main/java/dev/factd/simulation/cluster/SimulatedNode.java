@@ -111,6 +111,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {
       return;
     }
+    cluster.getScheduler().getTiming().recordPeerMessage(nodeId, receiverId, message);
     cluster
         .getNetwork()
         .sendMessage(

@@ -115,6 +115,13 @@ public final class Replica implements ConsensusGroup {
 
   @Override
   public void append(long term, byte[] payload) {
+    consensus
+        .scheduler
+        .getTiming()
+        .syncEntry(groupId, payload.length, () -> queueAppend(term, payload));
+  }
+
+  private void queueAppend(long term, byte[] payload) {
     appendQueue.submitTask(
         () -> {
           // A leader that is no voter steps down next. No survey would find its entries.

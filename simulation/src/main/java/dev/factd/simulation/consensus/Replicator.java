@@ -100,7 +100,7 @@ final class Replicator {
     if (index > replica.getCommitIndex() && log.getPosition(index).term() == log.term) {
       replica.commitThrough(index);
       // Otherwise the followers learn the commit index from the next entry or heartbeat.
-      if (replica.consensus.scheduler.drawBoolean(0.3)) {
+      if (replica.consensus.scheduler.getTiming().shouldAnnounceCommit()) {
         followers.keySet().forEach(this::sendEntries);
       }
       replica.memberChanges.completeVoterChange();

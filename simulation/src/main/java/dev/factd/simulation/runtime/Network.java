@@ -80,7 +80,8 @@ public final class Network {
   public long drawDelayNanos() {
     return scheduler.drawBoolean(quality.longDelayProbability)
         ? scheduler.drawLogUniform(5 * MILLISECOND, 2_000 * MILLISECOND)
-        : 20 * MICROSECOND + scheduler.drawExponential(quality.meanDelayNanos);
+        : scheduler.getTiming().getMinNetworkDelayNanos()
+            + scheduler.drawExponential(quality.meanDelayNanos);
   }
 
   /** Runs {@code delivery} zero or more times. */

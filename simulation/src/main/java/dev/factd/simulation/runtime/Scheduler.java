@@ -38,12 +38,21 @@ public final class Scheduler {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final TraceLevel traceLevel;
+  private TimingModel timing = new TimingModel.Randomized(this);
   private long timeNanos;
   private long eventCount;
 
   public Scheduler(long seed, TraceLevel traceLevel) {
     this.random = new SplittableRandom(seed);
     this.traceLevel = traceLevel;
+  }
+
+  public TimingModel getTiming() {
+    return timing;
+  }
+
+  public void setTiming(TimingModel timing) {
+    this.timing = timing;
   }
 
   public long getTimeNanos() {

@@ -81,13 +81,14 @@ public final class SimulatedProcess {
     crashListeners.forEach(Runnable::run);
   }
 
-  /** An event loop that runs each task after a random delay, so that loops interleave freely. */
+  /** An event loop whose delays come from the scheduler's {@link TimingModel}. */
   public final class Loop implements EventLoop {
     private final String loopName;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
     private final Runnable step = this::runNextTask;
     private long pausedUntilNanos;
+    private long busyUntilNanos;
     private boolean isStepScheduled;
 
     private Loop(String loopName) {
@@ -125,14 +126,16 @@ public final class SimulatedProcess {
     private void scheduleStep() {
       if (isRunning && !isStepScheduled && !(tasks.isEmpty() && urgentTasks.isEmpty())) {
         isStepScheduled = true;
-        long pauseNanos = Math.max(0, pausedUntilNanos - scheduler.getTimeNanos());
-        scheduler.schedule(pauseNanos + scheduler.drawExponential(20 * MICROSECOND), step);
+        long waitNanos = Math.max(pausedUntilNanos, busyUntilNanos) - scheduler.getTimeNanos();
+        scheduler.schedule(
+            Math.max(0, waitNanos) + scheduler.getTiming().drawTaskDelayNanos(waitNanos < 0), step);
       }
     }
 
     private void runNextTask() {
       if (isRunning && pausedUntilNanos <= scheduler.getTimeNanos()) {
-        (urgentTasks.isEmpty() ? tasks : urgentTasks).remove().run();
+        Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
+        busyUntilNanos = scheduler.getTimeNanos() + scheduler.getTiming().runTask(task);
         if (scheduler.drawBoolean(stepPauseProbability)) {
           pause(scheduler.drawLogUniform(200 * MICROSECOND, 400 * MILLISECOND));
         }

@@ -1,0 +1,57 @@
+package dev.factd.simulation.runtime;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+
+import dev.factd.core.wire.PeerMessage;
+
+/** Determines how long the tasks, messages and log appends of simulated nodes take. */
+public interface TimingModel {
+  /** Returns the delay before a loop starts a task. {@code isIdle}: the loop had no work. */
+  long drawTaskDelayNanos(boolean isIdle);
+
+  /** Runs {@code task}, and returns the time for which it occupies its loop. */
+  long runTask(Runnable task);
+
+  /** Returns the one-way delay of every message, to which {@link Network.Quality} adds. */
+  long getMinNetworkDelayNanos();
+
+  void recordPeerMessage(int senderId, int receiverId, PeerMessage message);
+
+  /** Runs {@code append} once a leader's entry is synced. Appends of one group keep their order. */
+  void syncEntry(int groupId, int byteCount, Runnable append);
+
+  /** Returns whether followers learn a commit index at once, rather than with the next append. */
+  boolean shouldAnnounceCommit();
+
+  /** Tasks take no time but start after random delays, so that loops interleave freely. */
+  record Randomized(Scheduler scheduler) implements TimingModel {
+    @Override
+    public long drawTaskDelayNanos(boolean isIdle) {
+      return scheduler.drawExponential(20 * MICROSECOND);
+    }
+
+    @Override
+    public long runTask(Runnable task) {
+      task.run();
+      return 0;
+    }
+
+    @Override
+    public long getMinNetworkDelayNanos() {
+      return 20 * MICROSECOND;
+    }
+
+    @Override
+    public void recordPeerMessage(int senderId, int receiverId, PeerMessage message) {}
+
+    @Override
+    public void syncEntry(int groupId, int byteCount, Runnable append) {
+      append.run();
+    }
+
+    @Override
+    public boolean shouldAnnounceCommit() {
+      return scheduler.drawBoolean(0.3);
+    }
+  }
+}
