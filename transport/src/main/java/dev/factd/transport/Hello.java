@@ -11,7 +11,7 @@ import java.net.ProtocolException;
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
 record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String advertisedAddress) {
   /** Covers the framing and the messages of all channels. */
-  static final int WIRE_FORMAT_VERSION = 1;
+  static final int WIRE_FORMAT_VERSION = 2;
 
   static final int MAX_BYTES = 1024;
   private static final int MAGIC = 0x66616374;

@@ -54,11 +54,11 @@ public final class BackupDirectory {
 
   /** Throws unless this build reads {@code version}, which {@code source} has. */
   public static void checkFormatVersion(String source, int version) throws IOException {
-    if (version != DataDirectory.FORMAT_VERSION) {
+    if (!DataDirectory.isReadableFormat(version)) {
       throw new IOException(
           String.format(
               Locale.ROOT,
-              "%s has format version %d, but this build reads version %d",
+              "%s has format version %d, but this release reads versions 1 to %d",
               source,
               version,
               DataDirectory.FORMAT_VERSION));

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
   /** Covers every file in the directory, including log entries and snapshots. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final String IDENTITY_FILE = "node.properties";
 
@@ -52,6 +52,11 @@ public final class DataDirectory implements Closeable {
       throw e;
     }
     return result;
+  }
+
+  /** Returns whether this release reads data directories and backups of {@code formatVersion}. */
+  public static boolean isReadableFormat(int formatVersion) {
+    return formatVersion >= 1 && formatVersion <= FORMAT_VERSION;
   }
 
   /** Returns whether a node or a restore has written an identity to {@code path}. */
@@ -111,9 +116,20 @@ public final class DataDirectory implements Closeable {
     try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
       identity.load(reader);
     }
-    checkProperty(identity, "format-version", FORMAT_VERSION);
+    String version = identity.getProperty("format-version");
+    if (version == null
+        || !version.matches("\\d{1,9}")
+        || !isReadableFormat(Integer.parseInt(version))) {
+      throw new IOException(
+          "data directory %s has format-version %s, but this release reads versions 1 to %s"
+              .formatted(path, version, FORMAT_VERSION));
+    }
     checkProperty(identity, "cluster-id", clusterId);
     checkProperty(identity, "node-id", nodeId);
+    if (Integer.parseInt(version) < FORMAT_VERSION) {
+      // An older release would ignore the fields that this one writes, so it must refuse the files.
+      writeIdentity(path, nodeId, clusterId);
+    }
     for (Path file : listFiles(Files.createDirectories(getScratchDirectory()))) {
       Files.delete(file);
     }

@@ -46,6 +46,17 @@ final class DataDirectoryTest {
   }
 
   @Test
+  void raisesAnOlderFormatVersionSoThatOlderReleasesRefuseTheDirectory() throws IOException {
+    Path file = directory.resolve("node.properties");
+    Files.writeString(file, "format-version=1\ncluster-id=prices\nnode-id=1\n");
+    assertThatThrownBy(() -> DataDirectory.open(directory, 2, "prices"))
+        .isInstanceOf(IOException.class);
+    assertThat(file).content().contains("format-version=1");
+    DataDirectory.open(directory, 1, "prices").close();
+    assertThat(file).content().contains("format-version=2");
+  }
+
+  @Test
   void leavesAnUnrelatedDirectoryUnchanged() throws IOException {
     Files.createFile(directory.resolve("report.txt"));
     assertThatThrownBy(() -> DataDirectory.open(directory, 1, "prices"))
