@@ -5,6 +5,7 @@ Usage, from the repository root, with JAVA_HOME set:
   mvn -q -pl raft -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
   experiments/raft/run.py GROUPS ENTRY_BYTES ENTRIES_IN_FLIGHT [SIGKILL|SIGSTOP]
 """
+
 import contextlib
 import glob
 import os
@@ -69,20 +70,23 @@ def measure_window(processes, reports, entry_bytes):
     rate = sum(row[0] for row in rows) / WINDOW_SECONDS
     wake_ups_per_second = (sum(map(count_wake_ups, processes)) - start_wake_up_count) / WINDOW_SECONDS
     worst_ms = [max(row[column] for row in rows) / 1e6 for column in (1, 2, 4, 5)]
-    print(f"{rate:.0f} entries/s, {rate * entry_bytes / 1e6:.0f} MB/s, {cores:.2f} cores per node,",
-          f"{wake_ups_per_second / rate:.1f} wake-ups per entry,",
-          "p50/p99 ms to apply: leader {:.2f}/{:.2f}, follower {:.2f}/{:.2f}".format(*worst_ms))
+    print(
+        f"{rate:.0f} entries/s, {rate * entry_bytes / 1e6:.0f} MB/s, {cores:.2f} cores per node,",
+        f"{wake_ups_per_second / rate:.1f} wake-ups per entry,",
+        "p50/p99 ms to apply: leader {:.2f}/{:.2f}, follower {:.2f}/{:.2f}".format(*worst_ms),
+    )
 
 
 def measure_failover(process, elections, signal_name):
     leaders = {group: node_id for node_id, group, _ in elections}
-    print(f"{len(elections)} elections in {len(leaders)} groups; node 0 leads",
-          list(leaders.values()).count(0))
+    print(f"{len(elections)} elections in {len(leaders)} groups; node 0 leads", list(leaders.values()).count(0))
     start_nanos = time.monotonic_ns()
     process.send_signal(signal.Signals[signal_name])
     time.sleep(4)
-    print("failover ms:", [(group, (nanos - start_nanos) // 10**6) for _, group, nanos in elections
-                           if nanos > start_nanos])
+    print(
+        "failover ms:",
+        [(group, (nanos - start_nanos) // 10**6) for _, group, nanos in elections if nanos > start_nanos],
+    )
 
 
 def main():
@@ -94,15 +98,28 @@ def main():
         try:
             for node_id in range(3):
                 process = subprocess.Popen(
-                    [os.environ["JAVA_HOME"] + "/bin/java", "-Xms2g", "-Xmx2g",
-                     "-XX:+UseTransparentHugePages", "--enable-native-access=ALL-UNNAMED",
-                     "--sun-misc-unsafe-memory-access=allow", "-Dslf4j.internal.verbosity=ERROR",
-                     "-cp", class_path, "dev.factd.raft.BenchmarkNode", str(node_id),
-                     f"{directory}/{node_id}", *sys.argv[1:4], *addresses],
-                    stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                    [
+                        os.environ["JAVA_HOME"] + "/bin/java",
+                        "-Xms2g",
+                        "-Xmx2g",
+                        "-XX:+UseTransparentHugePages",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow",
+                        "-Dslf4j.internal.verbosity=ERROR",
+                        "-cp",
+                        class_path,
+                        "dev.factd.raft.BenchmarkNode",
+                        str(node_id),
+                        f"{directory}/{node_id}",
+                        *sys.argv[1:4],
+                        *addresses,
+                    ],
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                    text=True,
+                )
                 processes.append(process)
-                threading.Thread(target=read_output, args=(node_id, process, reports, elections),
-                                 daemon=True).start()
+                threading.Thread(target=read_output, args=(node_id, process, reports, elections), daemon=True).start()
             time.sleep(WARM_UP_SECONDS)
             collect_reports(processes, reports)
             if len(sys.argv) > 4:
@@ -111,8 +128,11 @@ def main():
             for _ in range(WINDOW_COUNT):
                 measure_window(processes, reports, int(sys.argv[2]))
             preferred_count = sum(node_id == group % 3 for node_id, group, _ in elections)
-            print(f"{len(elections)} elections, {preferred_count} won by the preferred node;",
-                  len(os.listdir(f"/proc/{processes[0].pid}/task")), "threads")
+            print(
+                f"{len(elections)} elections, {preferred_count} won by the preferred node;",
+                len(os.listdir(f"/proc/{processes[0].pid}/task")),
+                "threads",
+            )
         finally:
             for process in processes:
                 process.kill()

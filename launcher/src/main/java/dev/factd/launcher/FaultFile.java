@@ -1,21 +1,22 @@
 package dev.factd.launcher;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The fault file that a node with --enable-fault-injection polls. Thread-safe. */
 final class FaultFile {
   private final Path file;
   private final Set<Integer> unreachableNodeIds = new TreeSet<>();
-  private int delayMillis;
-  private boolean isDiskFull;
+  private final Map<String, Object> properties = new TreeMap<>();
 
   FaultFile(Path file) {
     this.file = file;
@@ -26,28 +27,20 @@ final class FaultFile {
     write();
   }
 
-  synchronized void deliverAllMessages() throws IOException {
+  /** Replaces the set of nodes to which messages are dropped, in one step. */
+  synchronized void dropMessagesOnlyTo(Collection<Integer> nodeIds) throws IOException {
     unreachableNodeIds.clear();
-    write();
+    dropMessagesTo(nodeIds);
   }
 
-  synchronized void setDelayMillis(int value) throws IOException {
-    delayMillis = value;
-    write();
-  }
-
-  synchronized void setDiskFull(boolean value) throws IOException {
-    isDiskFull = value;
+  synchronized void setProperty(String name, Object value) throws IOException {
+    properties.put(name, value);
     write();
   }
 
   private void write() throws IOException {
-    StringBuilder text = new StringBuilder();
-    if (!unreachableNodeIds.isEmpty()) {
-      text.append(
-          unreachableNodeIds.stream().map(String::valueOf).collect(joining(",", "drop_to=", "\n")));
-    }
-    text.append("delay_ms=" + delayMillis + "\ndisk_full=" + isDiskFull + "\n");
+    properties.put("drop_to", Joiner.on(',').join(unreachableNodeIds));
+    String text = Joiner.on('\n').withKeyValueSeparator('=').join(properties);
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.move(Files.writeString(temporaryFile, text), file, ATOMIC_MOVE);
   }

@@ -323,7 +323,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Ends all partitions. Delays and full disks stay. */
   public void healPartitions() throws IOException {
     for (LocalNode node : nodes) {
-      node.getFaultFile().deliverAllMessages();
+      node.setUnreachablePeers(List.of());
     }
   }
 

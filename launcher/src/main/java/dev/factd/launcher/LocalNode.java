@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -155,12 +156,27 @@ public final class LocalNode {
 
   /** Delays every peer message that the node sends. 0 ends the delay. */
   public void setDelayMillis(int delayMillis) throws IOException {
-    faultFile.setDelayMillis(delayMillis);
+    faultFile.setProperty("delay_ms", delayMillis);
+  }
+
+  /** Delays all that the node sends to gRPC clients. 0 ends the delay. */
+  public void setClientDelayMillis(int delayMillis) throws IOException {
+    faultFile.setProperty("client_delay_ms", delayMillis);
+  }
+
+  /** Delays each disk sync. 0 ends the delay. */
+  public void setSyncDelayMillis(int delayMillis) throws IOException {
+    faultFile.setProperty("sync_delay_ms", delayMillis);
+  }
+
+  /** Drops the node's messages to exactly these peers. */
+  public void setUnreachablePeers(Collection<Integer> nodeIds) throws IOException {
+    faultFile.dropMessagesOnlyTo(nodeIds);
   }
 
   /** While true, log and snapshot writes fail, and the node exits at the first one. */
   public void setDiskFull(boolean isDiskFull) throws IOException {
-    faultFile.setDiskFull(isDiskFull);
+    faultFile.setProperty("disk_full", isDiskFull);
   }
 
   /** Returns empty if the node is down, paused, or does not answer in time. */

@@ -7,8 +7,10 @@ import dev.factd.core.node.Node;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
+import dev.factd.raft.storage.DurableFiles;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
+import dev.factd.server.grpc.ClientDelay;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.http.HttpConfig;
 import dev.factd.server.http.HttpGateway;
@@ -29,6 +31,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -176,6 +179,8 @@ final class Server {
               dataDirectory.resolveSibling("faults-" + options.nodeId + ".properties"),
               faults -> {
                 transport.injectFaults(faults.droppedNodeIds(), faults.delayNanos());
+                ClientDelay.injectDelay(faults.clientDelayNanos());
+                DurableFiles.injectSyncDelay(Duration.ofNanos(faults.syncDelayNanos()));
                 isDiskFull.set(faults.isDiskFull());
               });
     }

@@ -73,6 +73,9 @@ public sealed interface Message {
   /** The subscriber records its next batch and never acknowledges it. */
   record WithholdAcknowledgement() implements Request {}
 
+  /** Begins or ends a period in which every function of the worker throws. Periods may overlap. */
+  record BreakFunctions(boolean isBeginning) implements Request {}
+
   /** The load generator defines its share of a family's facts. */
   record DefineFacts(String family, boolean omitsInputHints) implements Request {}
 

@@ -3,23 +3,34 @@ package dev.factd.bench.graph;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
-/** The keys {@code name/0} to {@code name/(count - 1)}, with consecutive ids from firstId. */
-public record Family(String name, boolean isFact, int firstId, int count, int valueBytes) {
+/**
+ * The keys {@code name/0} to {@code name/(count - 1)}, with consecutive ids from firstId. With a
+ * {@code tagCount} above 0, they are {@code name/{index % tagCount}/index}.
+ */
+public record Family(
+    String name, boolean isFact, int firstId, int count, int valueBytes, int tagCount) {
   public int getEndId() {
     return firstId + count;
   }
 
   public String getKey(int id) {
-    return name + "/" + (id - firstId);
+    int index = id - firstId;
+    return tagCount == 0 ? name + "/" + index : name + "/{" + index % tagCount + "}/" + index;
   }
 
   public List<String> listKeys(List<Integer> ids) {
     return ids.stream().map(this::getKey).toList();
   }
 
+  boolean containsKey(String key) {
+    int indexSeparator = key.lastIndexOf('/');
+    int nameLength = tagCount == 0 ? indexSeparator : key.lastIndexOf("/{", indexSeparator);
+    return name.length() == nameLength && key.startsWith(name);
+  }
+
   /** Returns the id of a key of this family. */
   public int parseId(String key) {
-    return firstId + Integer.parseInt(key, name.length() + 1, key.length(), 10);
+    return firstId + Integer.parseInt(key, key.lastIndexOf('/') + 1, key.length(), 10);
   }
 
   public ByteString encodeValue(long digest) {

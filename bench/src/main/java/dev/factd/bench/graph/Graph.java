@@ -38,9 +38,11 @@ public final class Graph implements Oracle {
     List<Family> evidence = new ArrayList<>();
     workload
         .evidence()
-        .forEach(e -> addFamily(evidence, e.name(), false, e.count(), e.valueBytes()));
+        .forEach(e -> addFamily(evidence, e.name(), false, e.count(), e.valueBytes(), 0));
     List<Family> facts = new ArrayList<>();
-    workload.facts().forEach(f -> addFamily(facts, f.name(), true, f.count(), f.valueBytes()));
+    workload
+        .facts()
+        .forEach(f -> addFamily(facts, f.name(), true, f.count(), f.valueBytes(), f.tagCount()));
     evidenceFamilies = evidence.toArray(Family[]::new);
     factFamilies = facts.toArray(Family[]::new);
     recordCount = evidence.stream().mapToInt(Family::count).sum();
@@ -129,15 +131,15 @@ public final class Graph implements Oracle {
 
   /** Returns the id of a fact key or an evidence key. */
   public int parseId(String key) {
-    int nameLength = key.lastIndexOf('/');
+
     // The last families are usually the largest. A map would need a substring and its hash.
     for (int index = factFamilies.length - 1; index >= 0; index--) {
       Family family = factFamilies[index];
-      if (family.name().length() == nameLength && key.startsWith(family.name())) {
+      if (family.containsKey(key)) {
         return family.parseId(key);
       }
     }
-    return getFamily(key.substring(0, nameLength)).parseId(key);
+    return getFamily(key.substring(0, key.lastIndexOf('/'))).parseId(key);
   }
 
   /** Returns the digest of a record's value. Generation 0 is the value of the initial load. */
@@ -223,9 +225,9 @@ public final class Graph implements Oracle {
   }
 
   private void addFamily(
-      List<Family> families, String name, boolean isFact, int count, int valueBytes) {
+      List<Family> families, String name, boolean isFact, int count, int valueBytes, int tagCount) {
     int firstId = families.isEmpty() ? 0 : families.getLast().getEndId();
-    families.add(new Family(name, isFact, firstId, count, valueBytes));
+    families.add(new Family(name, isFact, firstId, count, valueBytes, tagCount));
     familiesByName.put(name, families.getLast());
   }
 

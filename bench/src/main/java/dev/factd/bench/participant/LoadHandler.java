@@ -15,7 +15,9 @@ import dev.factd.checker.history.Event;
 import dev.factd.client.LookupOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongToIntFunction;
 
 /** A load generator process. The request thread sends, and the SDK's I/O threads record. */
@@ -94,35 +96,68 @@ final class LoadHandler implements RoleHandler {
   }
 
   private void runOpenLoop(Message.RunOpenLoop request) throws InterruptedException {
-    LookupClient client = createClient();
+    Map<Integer, List<LookupClient>> clientsByCount = new HashMap<>();
     long startNanos = knowledge.toLocalNanos(request.startNanos());
     long endNanos =
         startNanos + Sleeps.toNanos(context.configuration().workload().durationSeconds());
     List<OpenLoop.Schedule> schedules = new ArrayList<>();
     for (Traffic traffic : trafficEntries) {
       Message.Burst burst = traffic.burst();
+      int clientCount = getClientCount(burst.lookups());
+      List<LookupClient> ownClients =
+          clientsByCount.computeIfAbsent(clientCount, this::createOwnClients);
       double callRate = burst.lookups().ratePerSecond() / burst.lookups().batchSize();
       long fromNanos = startNanos + Sleeps.toNanos(burst.atSeconds());
       long toNanos = Math.min(endNanos, fromNanos + Sleeps.toNanos(burst.durationSeconds()));
       schedules.add(
-          new OpenLoop.Schedule(fromNanos, toNanos, callRate, createSender(client, traffic, true)));
+          new OpenLoop.Schedule(
+              fromNanos, toNanos, callRate, clientCount, createSender(ownClients, traffic, true)));
       if (traffic.hasWarmup()) {
         long warmupNanos = knowledge.toLocalNanos(request.warmupStartNanos());
         schedules.add(
             new OpenLoop.Schedule(
-                warmupNanos, startNanos, callRate, createSender(client, traffic, false)));
+                warmupNanos,
+                startNanos,
+                callRate,
+                clientCount,
+                createSender(ownClients, traffic, false)));
       }
     }
     OpenLoop.runSchedules(schedules, context.getIndex(), context.configuration().roleCount());
-    client.waitUntilIdle();
+    waitUntilIdle();
   }
 
-  private OpenLoop.Sender createSender(LookupClient client, Traffic traffic, boolean isMeasured) {
+  private void waitUntilIdle() throws InterruptedException {
+    for (LookupClient client : clients) {
+      client.waitUntilIdle();
+    }
+  }
+
+  private int getClientCount(Workload.Lookups lookups) {
+    return lookups.clientCount() == 0 ? context.configuration().roleCount() : lookups.clientCount();
+  }
+
+  /** Creates this process's share of {@code clientCount} clients. */
+  private List<LookupClient> createOwnClients(int clientCount) {
+    List<LookupClient> ownClients = new ArrayList<>();
+    for (int index = context.getIndex();
+        index < clientCount;
+        index += context.configuration().roleCount()) {
+      ownClients.add(createClient());
+    }
+    return ownClients;
+  }
+
+  private OpenLoop.Sender createSender(
+      List<LookupClient> ownClients, Traffic traffic, boolean isMeasured) {
     Workload.Lookups lookups = traffic.burst().lookups();
     Family family = graph.getFamily(lookups.from());
     LookupOptions options = new LookupOptions(lookups.waitMillis(), false);
     long firstDraw = isMeasured ? 0 : Graph.FIRST_WARMUP_DRAW;
+    int clientCount = getClientCount(lookups);
+    int processCount = context.configuration().roleCount();
     return (requestNumber, scheduledNanos) -> {
+      LookupClient client = ownClients.get((int) (requestNumber % clientCount) / processCount);
       LookupClient.Listener listener = lookup -> recordSample(lookup, lookups, scheduledNanos);
       long draw = firstDraw + requestNumber * lookups.batchSize();
       if (lookups.batchSize() == 1) {
@@ -167,9 +202,7 @@ final class LoadHandler implements RoleHandler {
     int outstandingCount = Math.max(MIN_OUTSTANDING_COUNT, OUTSTANDING_COUNT_PER_NODE * nodeCount);
     loops.forEach(loop -> loop.start(outstandingCount / CLOSED_LOOP_CLIENT_COUNT));
     Sleeps.sleepUntil(window.endNanos());
-    for (LookupClient client : clients) {
-      client.waitUntilIdle();
-    }
+    waitUntilIdle();
     return loops.stream().mapToLong(ClosedLoopLookups::getAnswerCount).sum();
   }
 }

@@ -25,11 +25,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
- * A worker process: one {@link Worker} with all of the process's slots. Functions run on the slots'
- * threads, and attempts are recorded on the SDK's I/O thread.
+ * A worker process: one or more {@link Worker}s that share the process's slots. Functions run on
+ * the slots' threads, and attempts are recorded on the SDK's I/O thread.
  */
 final class WorkerHandler implements RoleHandler {
   private static final long FLUSH_INTERVAL_MILLIS = 50;
@@ -56,7 +57,8 @@ final class WorkerHandler implements RoleHandler {
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private volatile boolean isMeasuring;
   private Map<String, Integer> functionVersions = Map.of();
-  private @Nullable Worker worker;
+  private final AtomicInteger breakCount = new AtomicInteger();
+  private List<Worker> workers = List.of();
 
   WorkerHandler(RoleContext context) throws IOException {
     this.context = context;
@@ -71,19 +73,25 @@ final class WorkerHandler implements RoleHandler {
 
   @Override
   public long handleRequest(Message.Request request) {
+    if (request instanceof Message.BreakFunctions(boolean isBeginning)) {
+      // A restarted process may receive an end without its beginning.
+      breakCount.updateAndGet(count -> isBeginning ? count + 1 : Math.max(0, count - 1));
+      return 0;
+    }
     Message.Settings settings = (Message.Settings) request;
     isMeasuring = settings.isMeasuring();
-    if (worker == null || !functionVersions.equals(settings.functionVersions())) {
+    if (workers.isEmpty() || !functionVersions.equals(settings.functionVersions())) {
       functionVersions = settings.functionVersions();
-      stopWorker();
-      worker = startWorker();
+      stopWorkers();
+      workers =
+          IntStream.range(0, pool.countSdkWorkersPerProcess()).mapToObj(this::startWorker).toList();
     }
     return 0;
   }
 
   @Override
   public void close() throws IOException {
-    stopWorker();
+    stopWorkers();
     flusher.close();
     history.close();
     samples.close();
@@ -94,17 +102,15 @@ final class WorkerHandler implements RoleHandler {
     samples.flush();
   }
 
-  private void stopWorker() {
-    if (worker != null) {
-      worker.close();
-    }
+  private void stopWorkers() {
+    workers.parallelStream().forEach(Worker::close);
   }
 
-  private Worker startWorker() {
+  private Worker startWorker(int index) {
     var builder =
         Worker.builder(context.clientOptions())
-            .name("bench-worker-" + context.getIndex())
-            .slots(pool.computeSlotsPerProcess())
+            .name("bench-worker-" + context.getIndex() + "-" + index)
+            .slots(pool.computeSlotsPerProcess() / pool.countSdkWorkersPerProcess())
             .threadFactory(Thread.ofVirtual().factory())
             .leaseDuration(Duration.ofMillis(pool.leaseMillis()))
             .listener(this::recordAttempt);
@@ -113,13 +119,20 @@ final class WorkerHandler implements RoleHandler {
       builder.register(
           name, functionVersions.getOrDefault(name, 1), fact -> computeValue(function, fact));
     }
-    builder.register(Workload.TRANSIENT_FUNCTION, 1, WorkerHandler::computeTransientValue);
+    builder.register(Workload.TRANSIENT_FUNCTION, 1, this::computeTransientValue);
     Worker started = builder.start();
     RoleContext.exitOnFailure(started.getTermination());
     return started;
   }
 
-  private static ByteString computeTransientValue(FactContext factContext) {
+  private void throwIfBroken() {
+    if (breakCount.get() > 0) {
+      throw new IllegalStateException("Failure injected by break_workers");
+    }
+  }
+
+  private ByteString computeTransientValue(FactContext factContext) {
+    throwIfBroken();
     factContext.readFact(factContext.getParameters().toStringUtf8());
     return factContext.readEvidence(factContext.getKey()).orElse(ByteString.EMPTY);
   }
@@ -128,6 +141,7 @@ final class WorkerHandler implements RoleHandler {
       throws InterruptedException {
     Computation computation = new Computation(function.getFamily().parseId(factContext.getKey()));
     factContext.setAttachment(computation);
+    throwIfBroken();
     ByteString parameters = factContext.getParameters();
     long parameter = parameters.isEmpty() ? 0 : Long.parseLong(parameters.toStringUtf8());
     computation.digest =

@@ -37,5 +37,8 @@ final class StormAnalysis {
             "measured_floor_ms",
             Figures.toMillis(Math.max(measuredSleepNanos / slotCount, chainNanos)));
     recording.putLookups(storm, window, _ -> true);
+    ObjectNode dependentFigures = storm.objectNode();
+    recording.putLookups(dependentFigures, window, dependents::contains);
+    storm.set("dependent_lookups", dependentFigures.get("lookups"));
   }
 }

@@ -29,6 +29,7 @@ public final class Faults {
   private final Run run;
   private final Partitions partitions;
   private final Membership membership;
+  private final GrayFaults grayFaults;
   private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
   private final Map<Integer, Object> workerPauseLocks = new ConcurrentHashMap<>();
 
@@ -36,6 +37,11 @@ public final class Faults {
     this.run = run;
     partitions = new Partitions(run);
     membership = new Membership(run, partitions);
+    grayFaults = new GrayFaults(run, partitions);
+  }
+
+  public GrayFaults getGrayFaults() {
+    return grayFaults;
   }
 
   public Membership getMembership() {

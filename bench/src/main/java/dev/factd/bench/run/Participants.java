@@ -54,15 +54,29 @@ public final class Participants implements AutoCloseable {
   private final Run run;
   private final ControlListener listener;
   private final List<Member> members = new ArrayList<>();
+  private final @Nullable WorkerProxy workerProxy;
   private Message.Settings settings;
 
   Participants(Run run) throws IOException {
     this.run = run;
     settings = new Message.Settings(false, Map.of(), !isLocal());
     listener = new ControlListener(run);
+    workerProxy = isLocal() && needsWorkerProxy(run) ? new WorkerProxy(run::getEndpoints) : null;
     addMembers(Role.WORKER, run.getWorkload().workers().processCount());
     addMembers(Role.SUBSCRIBER, run.getWorkload().subscriberCount());
     addMembers(Role.LOAD, run.getOptions().chooseLoadGeneratorCount(run.getWorkload()));
+  }
+
+  /** The proxy adds a hop, so only a run that isolates workers has one. */
+  private static boolean needsWorkerProxy(Run run) {
+    return run.getOptions().endpoints.isEmpty()
+        && (run.getWorkload().isVerification()
+            || run.getWorkload().events().stream()
+                .anyMatch(Event.IsolateWorkers.class::isInstance));
+  }
+
+  WorkerProxy getWorkerProxy() {
+    return Objects.requireNonNull(workerProxy);
   }
 
   /** Returns whether this run starts the participants, and so can pause and kill them. */
@@ -109,6 +123,9 @@ public final class Participants implements AutoCloseable {
   /** Starts the local participants, or lets remote ones join. */
   void startAll() throws IOException {
     listener.start(this::serveConnection);
+    if (workerProxy != null) {
+      workerProxy.start();
+    }
     if (isLocal()) {
       for (Member member : members) {
         startProcess(member);
@@ -165,6 +182,11 @@ public final class Participants implements AutoCloseable {
     sumAnswers(sendRequests(Stream.of(getMember(role, index)), request));
   }
 
+  /** Does not wait for the answer, because the participant may be paused. */
+  synchronized void sendToOne(Role role, int index, Message.Request request) throws IOException {
+    sendRequests(Stream.of(getMember(role, index)), request);
+  }
+
   /** Tells remote participants of an acknowledged write. Never blocks. */
   void announceRevision(long revision) {
     if (!isLocal()) {
@@ -196,6 +218,9 @@ public final class Participants implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    if (workerProxy != null) {
+      workerProxy.close();
+    }
     for (Member member : members) {
       ParticipantLink link = member.link;
       if (link != null) {
@@ -267,6 +292,10 @@ public final class Participants implements AutoCloseable {
     member.process =
         JavaProcess.builder(ParticipantCommand.class.getName(), logFile)
             .addJvmOptions(run.getOptions().participantJvmOptions)
+            .addJvmOptions(
+                workerProxy != null && member.role == Role.WORKER
+                    ? workerProxy.listJvmOptions()
+                    : List.of())
             .addArguments(member.role.toString(), "--coordinator", listener.getAddress().toString())
             .addArguments(run.getOptions().credentials.listArguments())
             .addArguments("--index", Integer.toString(member.index))

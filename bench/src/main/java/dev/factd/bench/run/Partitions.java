@@ -1,22 +1,27 @@
 package dev.factd.bench.run;
 
 import dev.factd.checker.history.Event;
-import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The active partitions, and their minority windows in the history. Thread-safe. */
+/** The active partitions and cut links, and the minority windows in the history. Thread-safe. */
 final class Partitions {
   /** Covers the nodes' polling of their fault files, and the messages that are in flight. */
   private static final Duration ACTIVATION_DELAY = Duration.ofMillis(500);
 
-  record Partition(List<Integer> nodeIds, boolean isOneWay) {}
+  record Partition(List<Integer> nodeIds, boolean isOneWay) {
+    boolean dropsMessages(int senderId, int receiverId) {
+      return nodeIds.contains(senderId) != nodeIds.contains(receiverId)
+          && (!isOneWay || nodeIds.contains(senderId));
+    }
+  }
 
   private final Run run;
   private final List<Partition> activePartitions = new ArrayList<>();
+  private final List<List<Integer>> cutLinks = new ArrayList<>();
   private long lastChangeNanos;
   private int voterChangeCount;
 
@@ -27,16 +32,24 @@ final class Partitions {
   synchronized void addPartition(Partition partition) throws IOException {
     recordMinorityWindows();
     activePartitions.add(partition);
-    applyPartition(partition);
+    applyPartitions();
   }
 
   synchronized void removePartition(Partition partition) throws IOException {
     recordMinorityWindows();
     activePartitions.remove(partition);
-    run.getCluster().healPartitions();
-    for (Partition remaining : activePartitions) {
-      applyPartition(remaining);
-    }
+    applyPartitions();
+  }
+
+  /** A cut link leaves no node in the minority, because a third node reaches both ends. */
+  synchronized void cutLink(List<Integer> nodeIds) throws IOException {
+    cutLinks.add(nodeIds);
+    updateNodes();
+  }
+
+  synchronized void restoreLink(List<Integer> nodeIds) throws IOException {
+    cutLinks.remove(nodeIds);
+    updateNodes();
   }
 
   /** Extends the active partitions to any new node, before that can become a voter. */
@@ -52,19 +65,30 @@ final class Partitions {
 
   private void restartWindows() throws IOException {
     recordMinorityWindows();
-    for (Partition partition : activePartitions) {
-      applyPartition(partition);
+    applyPartitions();
+  }
+
+  private void applyPartitions() throws IOException {
+    updateNodes();
+    lastChangeNanos = System.nanoTime();
+  }
+
+  private void updateNodes() throws IOException {
+    List<LocalNode> nodes = run.getCluster().getNodes();
+    for (LocalNode sender : nodes) {
+      sender.setUnreachablePeers(
+          nodes.stream()
+              .map(LocalNode::getId)
+              .filter(receiverId -> isDropped(sender.getId(), receiverId))
+              .toList());
     }
   }
 
-  private void applyPartition(Partition partition) throws IOException {
-    LocalCluster cluster = run.getCluster();
-    if (partition.isOneWay()) {
-      cluster.partitionOneWay(partition.nodeIds());
-    } else {
-      cluster.partition(partition.nodeIds());
-    }
-    lastChangeNanos = System.nanoTime();
+  private boolean isDropped(int senderId, int receiverId) {
+    return cutLinks.contains(List.of(senderId, receiverId))
+        || cutLinks.contains(List.of(receiverId, senderId))
+        || activePartitions.stream()
+            .anyMatch(partition -> partition.dropsMessages(senderId, receiverId));
   }
 
   /** Records the time since the last change, for each node without a majority of root voters. */

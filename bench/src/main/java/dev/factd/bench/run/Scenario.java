@@ -118,6 +118,9 @@ final class Scenario {
     return switch (event) {
       case Event.NodeFault fault -> List.of(fault.target());
       case Event.Partition partition -> partition.targets();
+      case Event.CutLink cut -> cut.targets();
+      case Event.IsolateWorkers isolation -> List.of(isolation.target());
+      case Event.SlowNode slow -> List.of(slow.target());
       case Event.RemoveNode removal -> List.of(removal.target());
       default -> List.of();
     };
@@ -195,28 +198,48 @@ final class Scenario {
       case Event.NodeFault fault ->
           faults.injectNodeFault(
               fault.kind(),
-              resolveTargets(List.of(fault.target()), random).getFirst(),
+              resolveNode(fault.target(), random).getId(),
               toDuration(fault.durationSeconds()));
       case Event.Partition partition ->
           faults.partitionNodes(
               resolveTargets(partition.targets(), random),
               partition.isOneWay(),
               toDuration(partition.durationSeconds()));
+      case Event.CutLink cut ->
+          faults
+              .getGrayFaults()
+              .cutLink(resolveLink(cut.targets(), random), toDuration(cut.durationSeconds()));
+      case Event.IsolateWorkers isolation ->
+          faults
+              .getGrayFaults()
+              .isolateWorkers(
+                  resolveNode(isolation.target(), random), toDuration(isolation.durationSeconds()));
+      case Event.SlowNode slow ->
+          faults
+              .getGrayFaults()
+              .slowNode(
+                  resolveNode(slow.target(), random),
+                  slow.slowdown(),
+                  toDuration(slow.durationSeconds()));
       case Event.UpgradeFunction upgrade -> upgradeFunction(graph.getFamily(upgrade.facts()));
       case Event.StopSubscriber stop ->
           faults.stopSubscriber(stop.index(), toDuration(stop.durationSeconds()));
       case Event.AddNode _ -> faults.getMembership().addNode(run.getCluster().startNewNode());
-      case Event.RemoveNode removal -> {
-        int nodeId = resolveTargets(List.of(removal.target()), random).getFirst();
-        faults.getMembership().removeNode(run.getCluster().getNode(nodeId));
-      }
+      case Event.RemoveNode removal ->
+          faults.getMembership().removeNode(resolveNode(removal.target(), random));
     }
   }
 
   private boolean canControlTarget(Event event) {
     return switch (event) {
-      case Event.NodeFault _, Event.Partition _, Event.AddNode _, Event.RemoveNode _ ->
+      case Event.NodeFault _,
+          Event.Partition _,
+          Event.CutLink _,
+          Event.SlowNode _,
+          Event.AddNode _,
+          Event.RemoveNode _ ->
           run.hasLocalCluster();
+      case Event.IsolateWorkers _ -> run.hasLocalCluster() && run.getParticipants().isLocal();
       case Event.WorkerFault _, Event.StopSubscriber _ -> run.getParticipants().isLocal();
       default -> true;
     };
@@ -270,9 +293,11 @@ final class Scenario {
     List<Future<?>> threads = new ArrayList<>();
     for (int index : shuffleIndexes(processCount, random).subList(0, targetCount)) {
       RunAction action =
-          fault.isKill()
-              ? _ -> run.getFaults().killWorker(index, duration)
-              : _ -> run.getFaults().pauseWorker(index, duration);
+          switch (fault.kind()) {
+            case KILL_WORKERS -> _ -> run.getFaults().killWorker(index, duration);
+            case PAUSE_WORKERS -> _ -> run.getFaults().pauseWorker(index, duration);
+            case BREAK_WORKERS -> _ -> run.getFaults().getGrayFaults().breakWorker(index, duration);
+          };
       threads.add(run.startThread("bench-event", action));
     }
     waitForAll(threads);
@@ -282,6 +307,19 @@ final class Scenario {
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, count).boxed().toList());
     Collections.shuffle(indexes, random);
     return indexes;
+  }
+
+  private LocalNode resolveNode(Event.Target target, SplittableRandom random)
+      throws InterruptedException, TimeoutException {
+    return run.getCluster().getNode(resolveTargets(List.of(target), random).getFirst());
+  }
+
+  /** If the leader is also the other target, the link leads to a random node. */
+  private List<Integer> resolveLink(List<Event.Target> targets, SplittableRandom random)
+      throws InterruptedException, TimeoutException {
+    List<Event.Target> candidates = new ArrayList<>(targets);
+    candidates.add(new Event.Target(Event.Target.Kind.RANDOM, 0));
+    return resolveTargets(candidates, random).stream().limit(2).toList();
   }
 
   /** Random targets differ from each other and from the other targets. */

@@ -13,8 +13,32 @@ public final class OpenLoop {
     void sendRequest(long requestNumber, long scheduledNanos);
   }
 
-  /** Request n is scheduled n / ratePerSecond after {@code startNanos}, if before endNanos. */
-  public record Schedule(long startNanos, long endNanos, double ratePerSecond, Sender sender) {
+  /**
+   * Request n is scheduled n / ratePerSecond after {@code startNanos}, if before endNanos. It
+   * belongs to client n % clientCount. A {@code clientCount} of 0 stands for one client in each
+   * partition.
+   */
+  public record Schedule(
+      long startNanos, long endNanos, double ratePerSecond, int clientCount, Sender sender) {
+    public Schedule(long startNanos, long endNanos, double ratePerSecond, Sender sender) {
+      this(startNanos, endNanos, ratePerSecond, 0, sender);
+    }
+
+    long getFirstNanos(int partition) {
+      return clientCount == 0 || partition < clientCount
+          ? getScheduledNanos(partition)
+          : Long.MAX_VALUE;
+    }
+
+    /** Returns the next request of the partition that sent {@code requestNumber}. */
+    long getNextRequest(long requestNumber, int partitionCount) {
+      if (clientCount == 0 || requestNumber % clientCount + partitionCount < clientCount) {
+        return requestNumber + partitionCount;
+      }
+      long client = requestNumber % clientCount;
+      return requestNumber - client + clientCount + client % partitionCount;
+    }
+
     /** Returns Long.MAX_VALUE for a request after the last. */
     long getScheduledNanos(long requestNumber) {
       double offsetNanos = requestNumber * 1e9 / ratePerSecond;
@@ -27,13 +51,13 @@ public final class OpenLoop {
   private OpenLoop() {}
 
   /**
-   * Sends, on the calling thread, the requests whose number modulo {@code partitionCount} is {@code
-   * partition}. Returns after the last.
+   * Sends, on the calling thread, the requests of the clients whose index modulo {@code
+   * partitionCount} is {@code partition}. Returns after the last.
    */
   public static void runSchedules(List<Schedule> schedules, int partition, int partitionCount)
       throws InterruptedException {
     long[] requestNumbers = schedules.stream().mapToLong(_ -> partition).toArray();
-    long[] dueNanos = schedules.stream().mapToLong(s -> s.getScheduledNanos(partition)).toArray();
+    long[] dueNanos = schedules.stream().mapToLong(s -> s.getFirstNanos(partition)).toArray();
     while (dueNanos.length > 0) {
       int next = 0;
       for (int index = 1; index < dueNanos.length; index++) {
@@ -48,7 +72,7 @@ public final class OpenLoop {
       }
       Schedule schedule = schedules.get(next);
       schedule.sender().sendRequest(requestNumbers[next], dueNanos[next]);
-      requestNumbers[next] += partitionCount;
+      requestNumbers[next] = schedule.getNextRequest(requestNumbers[next], partitionCount);
       dueNanos[next] = schedule.getScheduledNanos(requestNumbers[next]);
     }
   }

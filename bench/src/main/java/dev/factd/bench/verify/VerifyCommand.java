@@ -167,7 +167,7 @@ public final class VerifyCommand implements Callable<Integer> {
     for (Event event : workload.events()) {
       String name =
           switch (event) {
-            case Event.WorkerFault fault -> fault.isKill() ? "kill_workers" : "pause_workers";
+            case Event.WorkerFault fault -> fault.kind().name().toLowerCase(Locale.ROOT);
             case Event.StopSubscriber _ -> "stop_subscriber";
             default -> null;
           };

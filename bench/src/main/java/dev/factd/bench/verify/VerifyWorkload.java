@@ -60,9 +60,10 @@ final class VerifyWorkload {
             new EvidenceFamily(ROUTE, 40, 16),
             new EvidenceFamily(DISCOUNT, CHAIN_COUNT, 16)),
         listFacts(),
-        new Workload.Workers(WORKER_PROCESS_COUNT, 2, 16, LEASE_MILLIS),
+        new Workload.Workers(WORKER_PROCESS_COUNT, 2, 16, LEASE_MILLIS, false),
         List.of(
-            new Lookups(QUOTE, 800, ZIPF, 0, 1, null), new Lookups(QUOTE, 100, ZIPF, 500, 1, null)),
+            new Lookups(QUOTE, 800, ZIPF, 0, 1, null, 0),
+            new Lookups(QUOTE, 100, ZIPF, 500, 1, null, 0)),
         List.of(new Workload.Writes(PRICE, 10, ZIPF), new Workload.Writes(ROUTE, 2, UNIFORM)),
         2,
         drawEvents(new SplittableRandom(seed), durationSeconds),
@@ -88,15 +89,15 @@ final class VerifyWorkload {
     List<Input> catalogInputs =
         List.of(createInput(BASKET, 1, MODULO), createInput(DISCOUNT, 40, MODULO));
     return List.of(
-        new FactFamily(COST, PRICE_COUNT, 24, 2, 10, costInputs, 0.2, 0),
-        new FactFamily("tax", 400, 24, 3, 20, taxInputs, 0.3, 0.01),
-        new FactFamily("margin", 200, 16, 20, 200, marginInputs, 0, 0),
-        new FactFamily(QUOTE, 2_000, 48, 2, 15, quoteInputs, 0, 0),
-        new FactFamily("total", 4, 2_000, 2, 10, totalInputs, 0, 0),
-        new FactFamily("report", 20, 48, 2, 10, reportInputs, 0, 0),
-        new FactFamily(OFFER, CHAIN_COUNT, 24, 10, 200, offerInputs, 0.2, 0.01),
-        new FactFamily(BASKET, CHAIN_COUNT, 24, 3, 50, basketInputs, 0, 0),
-        new FactFamily(CATALOG, CHAIN_COUNT, 24, 2, 10, catalogInputs, 0, 0));
+        new FactFamily(COST, PRICE_COUNT, 24, 2, 10, costInputs, 0.2, 0, 0),
+        new FactFamily("tax", 400, 24, 3, 20, taxInputs, 0.3, 0.01, 0),
+        new FactFamily("margin", 200, 16, 20, 200, marginInputs, 0, 0, 0),
+        new FactFamily(QUOTE, 2_000, 48, 2, 15, quoteInputs, 0, 0, 0),
+        new FactFamily("total", 4, 2_000, 2, 10, totalInputs, 0, 0, 0),
+        new FactFamily("report", 20, 48, 2, 10, reportInputs, 0, 0, 0),
+        new FactFamily(OFFER, CHAIN_COUNT, 24, 10, 200, offerInputs, 0.2, 0.01, 0),
+        new FactFamily(BASKET, CHAIN_COUNT, 24, 3, 50, basketInputs, 0, 0, 0),
+        new FactFamily(CATALOG, CHAIN_COUNT, 24, 2, 10, catalogInputs, 0, 0, 0));
   }
 
   private static Input createInput(String from, int count, Selector selector) {
@@ -113,16 +114,24 @@ final class VerifyWorkload {
         events.add(new Event.Storm(start + random.nextDouble(20), RATE, drawRates(random)));
       }
       events.add(new Event.Churn(start + random.nextDouble(15), RATE, drawRates(random), 50, 4));
-      Lookups burst = new Lookups(QUOTE, 400, UNIFORM, 1_000, 4, RATE + "/" + period % RATE_COUNT);
+      Lookups burst =
+          new Lookups(QUOTE, 400, UNIFORM, 1_000, 4, RATE + "/" + period % RATE_COUNT, 0);
       events.add(new Event.LookupBurst(start + random.nextDouble(15), burst, 3));
       // Pauses are shorter or longer than a lease, and begin while a storm is repaired.
       double pauseAt = start + random.nextDouble(3);
       events.add(new Event.Storm(pauseAt, RATE, List.of(0, 1, 2, 3)));
       events.add(
-          new Event.WorkerFault(pauseAt + 0.1, false, workerFraction, random.nextDouble(1, 7)));
+          new Event.WorkerFault(
+              pauseAt + 0.1,
+              Event.WorkerFault.Kind.PAUSE_WORKERS,
+              workerFraction,
+              random.nextDouble(1, 7)));
       events.add(
           new Event.WorkerFault(
-              start + random.nextDouble(11, 15), true, workerFraction, random.nextDouble(2)));
+              start + random.nextDouble(11, 15),
+              Event.WorkerFault.Kind.KILL_WORKERS,
+              workerFraction,
+              random.nextDouble(2)));
       events.add(new Event.StopSubscriber(start + random.nextDouble(10), 0, random.nextDouble(3)));
       if (period % 3 == 1 && start + 40 < durationSeconds) {
         events.add(new Event.UpgradeFunction(start + 19, random.nextBoolean() ? COST : QUOTE));

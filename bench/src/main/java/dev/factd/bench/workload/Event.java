@@ -32,9 +32,17 @@ public sealed interface Event {
       double durationSeconds)
       implements Event {}
 
-  /** Pauses or kills a fraction of the worker processes. */
-  record WorkerFault(double atSeconds, boolean isKill, double fraction, double durationSeconds)
-      implements Event {}
+  /** Pauses, kills or breaks a fraction of the worker processes. */
+  record WorkerFault(
+      double atSeconds, WorkerFault.Kind kind, double fraction, double durationSeconds)
+      implements Event {
+    public enum Kind {
+      PAUSE_WORKERS,
+      KILL_WORKERS,
+      /** Every function throws at once. */
+      BREAK_WORKERS
+    }
+  }
 
   /** Pauses or kills a node. */
   record NodeFault(double atSeconds, NodeFault.Kind kind, Target target, double durationSeconds)
@@ -50,6 +58,19 @@ public sealed interface Event {
   /** Disconnects the targets from the other nodes; if {@code isOneWay}, only what they send. */
   record Partition(double atSeconds, List<Target> targets, boolean isOneWay, double durationSeconds)
       implements Event {}
+
+  /** Drops the messages between the two targets. */
+  record CutLink(double atSeconds, List<Target> targets, double durationSeconds) implements Event {}
+
+  /** Drops the traffic between all workers and the target. */
+  record IsolateWorkers(double atSeconds, Target target, double durationSeconds) implements Event {}
+
+  /** Slows the network, the disk or the processor of the target. */
+  record SlowNode(double atSeconds, Target target, Slowdown slowdown, double durationSeconds)
+      implements Event {}
+
+  /** Delays of 0 and a {@code cpuFraction} of 1 have no effect. */
+  record Slowdown(int delayMillis, int syncDelayMillis, double cpuFraction) {}
 
   /** Raises the function version of a fact family and replaces the workers. */
   record UpgradeFunction(double atSeconds, String facts) implements Event {}

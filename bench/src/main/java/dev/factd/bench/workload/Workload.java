@@ -37,6 +37,8 @@ public record Workload(
 
   /**
    * The facts {@code name/0} to {@code name/(count - 1)}, computed by the function {@code name}.
+   *
+   * @param tagCount the number of distinct shard tags in the keys, or 0 for keys without a tag
    */
   public record FactFamily(
       String name,
@@ -46,13 +48,23 @@ public record Workload(
       double p99ComputeMillis,
       List<Input> inputs,
       double unchangedFraction,
-      double failureFraction) {}
+      double failureFraction,
+      int tagCount) {}
 
   /** The {@code count} inputs that each fact of a family reads from the family {@code from}. */
   public record Input(String from, int count, Selector selector, @Nullable String switchOn) {}
 
-  /** The worker pool. */
-  public record Workers(int processCount, int workersPerProcess, int slotCount, int leaseMillis) {
+  /** The worker pool. Without {@code hasConnectionsPerWorker}, a process is one SDK worker. */
+  public record Workers(
+      int processCount,
+      int workersPerProcess,
+      int slotCount,
+      int leaseMillis,
+      boolean hasConnectionsPerWorker) {
+    public int countSdkWorkersPerProcess() {
+      return hasConnectionsPerWorker ? workersPerProcess : 1;
+    }
+
     public int computeSlotsPerProcess() {
       return workersPerProcess * slotCount;
     }
@@ -62,14 +74,19 @@ public record Workload(
     }
   }
 
-  /** Open-loop lookups; of the dependents of one evidence key if {@code dependentsOf} is set. */
+  /**
+   * Open-loop lookups; of the dependents of one evidence key if {@code dependentsOf} is set.
+   *
+   * @param clientCount the SDK clients that share the rate, or 0 for one in each load generator
+   */
   public record Lookups(
       String from,
       double ratePerSecond,
       Selector selector,
       int waitMillis,
       int batchSize,
-      @Nullable String dependentsOf) {}
+      @Nullable String dependentsOf,
+      int clientCount) {}
 
   /** Open-loop evidence writes. */
   public record Writes(String to, double ratePerSecond, Selector selector) {}

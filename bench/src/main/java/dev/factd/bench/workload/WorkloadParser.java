@@ -28,9 +28,11 @@ import java.util.stream.IntStream;
 public final class WorkloadParser {
   private static final int MAX_KEY_COUNT = 2_000_000_000;
   private static final int MAX_PROCESS_COUNT = 1000;
+  private static final int MAX_CLIENT_COUNT = 10_000;
+  private static final int MAX_DELAY_MILLIS = 60_000;
   private static final int MAX_OCCURRENCE_COUNT = 1000;
   private static final String[] LOOKUP_FIELDS = {
-    "from", "rate_per_s", "select", "theta", "wait_ms", "batch_size"
+    "from", "rate_per_s", "select", "theta", "wait_ms", "batch_size", "clients"
   };
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -132,7 +134,8 @@ public final class WorkloadParser {
         "compute_ms",
         "inputs",
         "unchanged_fraction",
-        "failure_fraction");
+        "failure_fraction",
+        "tag_count");
     JsonField compute = field.get("compute_ms").requireFields("median", "p99");
     double median = compute.get("median").readAtLeast(0);
     JsonField unchanged = field.get("unchanged_fraction");
@@ -146,7 +149,8 @@ public final class WorkloadParser {
             compute.get("p99").readAtLeast(median),
             field.get("inputs").readList(this::parseInput),
             unchanged.isPresent() ? unchanged.readFraction() : 0,
-            failure.isPresent() ? failure.readFraction() : 0);
+            failure.isPresent() ? failure.readFraction() : 0,
+            field.get("tag_count").readOptionalInt(1, MAX_KEY_COUNT, 0));
     failure.require(family.failureFraction() < 1, "a number below 1, so that repairs can succeed");
     long inputCount = family.inputs().stream().mapToLong(Workload.Input::count).sum();
     if (inputCount > Limits.MAX_DIRECT_INPUT_COUNT) {
@@ -206,13 +210,16 @@ public final class WorkloadParser {
   }
 
   private static Workload.Workers parseWorkers(JsonField field) {
-    field.requireFields("processes", "workers_per_process", "slots", "lease_ms");
+    field.requireFields("processes", "workers_per_process", "slots", "lease_ms", "connections");
+    JsonField connections = field.get("connections");
     int workersPerProcess = field.get("workers_per_process").readInt(1, 100_000);
     return new Workload.Workers(
         field.get("processes").readInt(1, MAX_PROCESS_COUNT),
         workersPerProcess,
         field.get("slots").readInt(1, 100_000 / workersPerProcess),
-        field.get("lease_ms").readInt(1, Integer.MAX_VALUE));
+        field.get("lease_ms").readInt(1, Integer.MAX_VALUE),
+        connections.isPresent()
+            && connections.readChoice(List.of("per_process", "per_worker")).equals("per_worker"));
   }
 
   private Workload.Lookups parseLookups(JsonField field) {
@@ -223,7 +230,8 @@ public final class WorkloadParser {
         parseSelector(field, "uniform", "zipf"),
         field.get("wait_ms").readOptionalInt(0, Limits.MAX_WAIT_MILLIS, 0),
         field.get("batch_size").readOptionalInt(1, Limits.MAX_BATCH_COUNT, 1),
-        dependentsOf.isPresent() ? parseEvidenceKey(dependentsOf) : null);
+        dependentsOf.isPresent() ? parseEvidenceKey(dependentsOf) : null,
+        field.get("clients").readOptionalInt(1, MAX_CLIENT_COUNT, 0));
   }
 
   private String parseEvidenceKey(JsonField field) {
@@ -289,11 +297,14 @@ public final class WorkloadParser {
             field.get("lifetime_s").readAtLeast(0),
             duration.readPositive());
       }
-      case "pause_workers", "kill_workers" -> {
+      case "pause_workers", "kill_workers", "break_workers" -> {
         requireEventFields(field, "fraction", "duration_s");
         double fraction = field.get("fraction").readFraction();
         yield new Event.WorkerFault(
-            at, type.equals("kill_workers"), fraction, duration.readAtLeast(0));
+            at,
+            Event.WorkerFault.Kind.valueOf(type.toUpperCase(Locale.ROOT)),
+            fraction,
+            duration.readAtLeast(0));
       }
       case "pause_node", "kill_node", "wipe_node", "rollback_node" -> {
         requireEventFields(field, "target", "duration_s");
@@ -308,6 +319,21 @@ public final class WorkloadParser {
             field.get("targets").readNonEmptyList(WorkloadParser::parseTarget),
             oneWay.isPresent() && oneWay.readBoolean(),
             duration.readAtLeast(0));
+      }
+      case "cut_link" -> {
+        requireEventFields(field, "targets", "duration_s");
+        yield new Event.CutLink(at, parseLink(field.get("targets")), duration.readAtLeast(0));
+      }
+      case "isolate_workers" -> {
+        requireEventFields(field, "target", "duration_s");
+        yield new Event.IsolateWorkers(
+            at, parseTarget(field.get("target")), duration.readAtLeast(0));
+      }
+      case "slow_node" -> {
+        requireEventFields(
+            field, "target", "duration_s", "delay_ms", "sync_delay_ms", "cpu_fraction");
+        yield new Event.SlowNode(
+            at, parseTarget(field.get("target")), parseSlowdown(field), duration.readAtLeast(0));
       }
       case "upgrade_function" -> {
         requireEventFields(field, "facts");
@@ -344,6 +370,29 @@ public final class WorkloadParser {
     return event.get("indexes").readNonEmptyList(field -> field.readInt(0, count - 1)).stream()
         .distinct()
         .toList();
+  }
+
+  private static List<Target> parseLink(JsonField field) {
+    List<Target> targets = field.readList(WorkloadParser::parseTarget);
+    field.require(
+        targets.size() == 2
+            && (targets.getFirst().kind() == Target.Kind.RANDOM
+                || !targets.getFirst().equals(targets.getLast())),
+        "two different nodes");
+    return targets;
+  }
+
+  private static Event.Slowdown parseSlowdown(JsonField event) {
+    JsonField delay = event.get("delay_ms");
+    JsonField syncDelay = event.get("sync_delay_ms");
+    JsonField cpuFraction = event.get("cpu_fraction");
+    event.require(
+        delay.isPresent() || syncDelay.isPresent() || cpuFraction.isPresent(),
+        "at least one of delay_ms, sync_delay_ms and cpu_fraction");
+    return new Event.Slowdown(
+        delay.readOptionalInt(0, MAX_DELAY_MILLIS, 0),
+        syncDelay.readOptionalInt(0, MAX_DELAY_MILLIS, 0),
+        cpuFraction.isPresent() ? cpuFraction.readFraction() : 1);
   }
 
   private static Target parseTarget(JsonField field) {

@@ -43,6 +43,16 @@ class GraphTest {
   }
 
   @Test
+  void taggedKeysRoundTrip() {
+    Graph graph = new Graph(readWorkload("fulwood-tagged"));
+    Family quotes = graph.getFamily("quote");
+    int index = quotes.tagCount() + 7;
+
+    assertThat(graph.getFactKey(quotes.firstId() + index)).isEqualTo("quote/{7}/" + index);
+    assertThat(graph.parseId("quote/{7}/" + index)).isEqualTo(quotes.firstId() + index);
+  }
+
+  @Test
   void sleepsHaveTheSpecifiedMedianAndP99() {
     Graph graph = new Graph(smoke);
     Family quotes = graph.getFamily("quote");

@@ -57,6 +57,11 @@ class WorkloadParserTest {
           /lookups/0/theta | 0 | lookups[0].theta: expected a number above 0
           /events/0/indexes | [8] | events[0].indexes[0]: expected an integer from 0 to 7
           /events/0/type | "flood" | events[0].type: unknown event type flood
+          /facts/0/tag_count | 0 | facts[0].tag_count: expected an integer from 1
+          /lookups/0/clients | 0 | lookups[0].clients: expected an integer from 1
+          /workers/connections | "shared" | workers.connections: expected one of [per_process, per_worker]
+          /events | [{"at_s": 0, "type": "cut_link", "targets": [1, 1], "duration_s": 1}] | events[0].targets: expected two different nodes
+          /events | [{"at_s": 0, "type": "slow_node", "target": 1, "duration_s": 1}] | events[0]: expected at least one of delay_ms
           /events/3/target | "follower" | events[3].target: expected a node index
           """)
   void errorNamesFieldAndCause(String field, String value, String expectedMessage)

@@ -77,7 +77,7 @@ public final class Disk {
     }
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       writeFully(file, channel, content, 0);
-      channel.force(false);
+      DurableFiles.syncChannel(channel, false);
     }
   }
 
@@ -112,7 +112,7 @@ public final class Disk {
       try (channel) {
         for (long size = channel.size(); size > SHRINK_STEP_BYTES && !hasOtherLink; ) {
           size -= SHRINK_STEP_BYTES;
-          channel.truncate(size).force(false);
+          DurableFiles.syncChannel(channel.truncate(size), false);
         }
       }
     };

@@ -6,13 +6,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 
 /** Replaces files so that a reader, or a start after a power loss, finds the old or the new one. */
 public final class DurableFiles {
   public static final String PRIVATE_MODE = "rw-------";
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
+  private static volatile Duration injectedSyncDelay = Duration.ZERO;
+
   private DurableFiles() {}
+
+  /** Fault injection: delays every later sync of this process. */
+  public static void injectSyncDelay(Duration delay) {
+    injectedSyncDelay = delay;
+  }
 
   /** The new file has {@link #PRIVATE_MODE}. */
   public static void replaceFile(Path file, byte[] contents) throws IOException {
@@ -45,7 +53,18 @@ public final class DurableFiles {
   /** {@code file} may be a directory. */
   public static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
+      syncChannel(channel, true);
     }
+  }
+
+  static void syncChannel(FileChannel channel, boolean includesMetadata) throws IOException {
+    if (injectedSyncDelay.isPositive()) {
+      try {
+        Thread.sleep(injectedSyncDelay);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    channel.force(includesMetadata);
   }
 }

@@ -205,7 +205,7 @@ final class Segment implements Closeable {
   }
 
   private void syncAndMark() throws IOException {
-    channel.force(false);
+    DurableFiles.syncChannel(channel, false);
     writeAtEnd(ByteBuffer.allocate(Long.BYTES).putLong(0, salt ^ endOffset));
   }
 

@@ -110,11 +110,11 @@ public final class SnapshotDownload extends SnapshotCopier {
         disk.writeFully(path, channel, chunk, offset);
         offset = channel.size();
         if (offset - syncedOffset >= SnapshotFile.SYNC_INTERVAL_BYTES) {
-          channel.force(false);
+          DurableFiles.syncChannel(channel, false);
           syncedOffset = offset;
         }
       }
-      channel.force(false);
+      DurableFiles.syncChannel(channel, false);
       return !isCancelled;
     }
   }

@@ -63,7 +63,7 @@ public record SnapshotFile(
       sink.write(ByteBuffer.allocate(Long.BYTES).putLong(rawOutput.getByteCount()).array());
       int checksum = (int) sink.checksum.getValue();
       sink.write(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
-      channel.force(false);
+      DurableFiles.syncChannel(channel, false);
       return new SnapshotFile(path, meta, sink.writtenBytes, rawOutput.getByteCount(), checksum);
     }
   }
@@ -138,7 +138,7 @@ public record SnapshotFile(
       disk.writeFully(path, channel, ByteBuffer.wrap(data, offset, length), writtenBytes);
       writtenBytes += length;
       if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
-        channel.force(false);
+        DurableFiles.syncChannel(channel, false);
         syncedBytes = writtenBytes;
       }
     }

@@ -60,7 +60,7 @@ public final class GrpcServer implements Closeable {
     StreamLimiter streamLimiter = new StreamLimiter();
     server =
         NettyServerBuilder.forAddress(address)
-            .channelType(NioServerSocketChannel.class)
+            .channelFactory(() -> ClientDelay.installOn(new NioServerSocketChannel()))
             .bossEventLoopGroup(ioLoops)
             .workerEventLoopGroup(ioLoops)
             .directExecutor()

@@ -23,8 +23,13 @@ public final class FaultFile implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FaultFile.class);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
-  /** The values of {@code drop_to}, {@code delay_ms} and {@code disk_full}. */
-  public record Faults(Set<Integer> droppedNodeIds, long delayNanos, boolean isDiskFull) {}
+  /** The values of the file's properties, which docs/configuration.md lists. */
+  public record Faults(
+      Set<Integer> droppedNodeIds,
+      long delayNanos,
+      long clientDelayNanos,
+      long syncDelayNanos,
+      boolean isDiskFull) {}
 
   private final Path path;
   private final Consumer<Faults> injector;
@@ -74,8 +79,14 @@ public final class FaultFile implements Closeable {
             .splitToStream(properties.getProperty("drop_to", ""))
             .map(Integer::valueOf)
             .collect(toUnmodifiableSet()),
-        (long) (Double.parseDouble(properties.getProperty("delay_ms", "0")) * 1e6),
+        parseDelayNanos(properties, "delay_ms"),
+        parseDelayNanos(properties, "client_delay_ms"),
+        parseDelayNanos(properties, "sync_delay_ms"),
         Boolean.parseBoolean(properties.getProperty("disk_full", "").trim()));
+  }
+
+  private static long parseDelayNanos(Properties properties, String name) {
+    return (long) (Double.parseDouble(properties.getProperty(name, "0")) * 1e6);
   }
 
   @Override

@@ -88,6 +88,36 @@ class BenchCommandTest {
     assertThat(report.get("transient_fact_count").asInt()).isEqualTo(40);
   }
 
+  /** On one node nothing can route around a fault, so each sets a lower bound on a latency. */
+  @Test
+  void grayFaultsTakeEffect() throws Exception {
+    ObjectNode workload = (ObjectNode) new JsonMapper().readTree(findAllEventsWorkload().toFile());
+    String events =
+        """
+        [{"at_s": 0, "type": "isolate_workers", "target": 0, "duration_s": 4},
+         {"at_s": 2, "type": "storm", "evidence": "rule", "indexes": [0]},
+         {"at_s": 4, "type": "slow_node", "target": 0, "delay_ms": 200, "sync_delay_ms": 100, "duration_s": 4},
+         {"at_s": 6, "type": "storm", "evidence": "rule", "indexes": [1]},
+         {"at_s": 8, "type": "break_workers", "fraction": 1, "duration_s": 4},
+         {"at_s": 10, "type": "storm", "evidence": "rule", "indexes": [2]},
+         {"at_s": 11, "type": "slow_node", "target": 0, "cpu_fraction": 0.2, "duration_s": 1}]
+        """;
+    workload.putObject("cluster").put("nodes", 1).put("replicas", 1);
+    workload.put("duration_s", 12).set("events", new JsonMapper().readTree(events));
+    workload.withObject("/workers").put("connections", "per_worker");
+    workload.withObject("/lookups/0").put("clients", 3);
+    workload.withObject("/facts/1").put("tag_count", 7);
+
+    JsonNode report =
+        runSuccessfully(Files.writeString(directory.resolve("workload.json"), workload.toString()));
+
+    assertThat(report.at("/storms/0/recovery_ms").asDouble()).isGreaterThan(500);
+    assertThat(report.at("/storms/1/ack_ms").asDouble()).isGreaterThan(300);
+    assertThat(report.at("/storms/2/recovery_ms").asDouble()).isGreaterThan(500);
+    assertThat(report.get("faults").findValuesAsText("type"))
+        .containsExactly("isolate_workers", "slow_node", "slow_node");
+  }
+
   @Test
   void finalStateIsReadAfterEveryFounderIsRemoved() throws Exception {
     ObjectNode workload = (ObjectNode) new JsonMapper().readTree(findAllEventsWorkload().toFile());

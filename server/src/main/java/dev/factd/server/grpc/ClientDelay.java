@@ -1,0 +1,58 @@
+package dev.factd.server.grpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ServerChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/** Fault injection: delays the bytes that one client connection sends, and keeps their order. */
+public final class ClientDelay extends ChannelOutboundHandlerAdapter {
+  private static volatile long injectedDelayNanos;
+
+  private final Queue<Runnable> delayedWrites = new ArrayDeque<>();
+
+  private ClientDelay() {}
+
+  /** Applies to all client connections of this process. */
+  public static void injectDelay(long delayNanos) {
+    injectedDelayNanos = delayNanos;
+  }
+
+  /** Returns {@code listener}, which then adds this handler to each connection that it accepts. */
+  static ServerChannel installOn(ServerChannel listener) {
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object connection) {
+                ((Channel) connection).pipeline().addFirst(new ClientDelay());
+                context.fireChannelRead(connection);
+              }
+            });
+    return listener;
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    long delayNanos = injectedDelayNanos;
+    if (delayNanos == 0 && delayedWrites.isEmpty()) {
+      var _ = context.write(message, promise);
+      return;
+    }
+    delayedWrites.add(
+        () -> {
+          var _ = context.writeAndFlush(message, promise);
+        });
+    // Each timer sends the oldest write, so a change of the delay cannot reorder bytes.
+    var _ =
+        context
+            .executor()
+            .schedule(() -> delayedWrites.remove().run(), delayNanos, TimeUnit.NANOSECONDS);
+  }
+}
