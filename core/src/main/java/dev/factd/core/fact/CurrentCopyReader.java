@@ -17,7 +17,7 @@ public final class CurrentCopyReader {
   /** Receives the keys in order. */
   public interface Visitor {
     /** {@code record} is null if this node has no current copy. */
-    void visitKey(int index, int shard, @Nullable FactRecord record);
+    void visitKey(int index, int shard, long hash, @Nullable FactRecord record);
   }
 
   private static final int MAX_PREFETCHED_ENTRY_COUNT = 8;
@@ -114,7 +114,7 @@ public final class CurrentCopyReader {
       FactRecord record = records[index];
       boolean isCurrent =
           store != null && record != null && store.isCurrentCopy(record, sweptRevisions[index]);
-      visitor.visitKey(start + index, shards[index], isCurrent ? record : null);
+      visitor.visitKey(start + index, shards[index], hashes[index], isCurrent ? record : null);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.CurrentCopyReader;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.lookup.ReadSampler;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.wire.ForwardedLookup;
@@ -41,6 +42,7 @@ final class LookupHandler {
   private final ShardHost host;
   private final EventLoop loop;
   private final ShardCalls calls;
+  private final ReadSampler sampler;
   private final Admission barrierAdmission = new Admission("lookups", 1 << 20);
   private final Admission forwardAdmission = new Admission("lookups of stale facts", 1 << 18);
 
@@ -48,6 +50,7 @@ final class LookupHandler {
     this.host = host;
     this.loop = loop;
     this.calls = calls;
+    this.sampler = new ReadSampler(loop, host::sendToLeader);
   }
 
   void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
@@ -106,7 +109,7 @@ final class LookupHandler {
      */
     int forwardEarly() {
       readCopies(
-          (index, shard, record) -> {
+          (index, shard, hash, record) -> {
             if (record == null) {
               addForwardedKey(index, shard);
             }
@@ -117,7 +120,8 @@ final class LookupHandler {
     /** Call only after a barrier. */
     void answerKeys() {
       readCopies(
-          (index, shard, record) -> {
+          (index, shard, hash, record) -> {
+            sampler.recordRead(shard, hash);
             if (forwardedIndexes.get(index)) {
               return;
             }
@@ -156,6 +160,7 @@ final class LookupHandler {
       response.addResults(
           LookupResult.newBuilder()
               .setId(request.getFirstId() + index)
+              .setNodeId(host.getConfig().nodeId())
               .setStatus(FactStatus.FACT_STATUS_VALID)
               .setVersion(record.getVersion())
               .setValue(value));
@@ -233,7 +238,7 @@ final class LookupHandler {
       LookupResponse.Builder response = LookupResponse.newBuilder();
       for (LookupResult result : reply.getLookup().getResultsList()) {
         if (keys.remove(result.getId()) != null) {
-          response.addResults(result);
+          response.addResults(result.toBuilder().setNodeId(host.getConfig().nodeId()));
         }
       }
       if (response.getResultsCount() > 0) {

@@ -55,6 +55,13 @@ final class MessageRouter {
       case WRITES -> loop.execute(() -> member.root.receiveWrites(message.getWrites()));
       case REPAIR_REPORT ->
           loop.execute(() -> member.root.receiveRepairReport(message.getRepairReport()));
+      case READ_SAMPLES -> {
+        ShardReplica replica = member.shards.getReplica(message.getReadSamples().getShard());
+        if (replica != null) {
+          replica.runAsLeader(
+              leader -> leader.getLookups().receiveSamples(message.getReadSamples()));
+        }
+      }
       case SHARD_REPLY -> loop.execute(() -> member.calls.receiveReply(message.getShardReply()));
       case SHARD_REQUEST -> receiveRequest(senderId, message.getShardRequest());
       case SHARD_MESSAGE -> {

@@ -8,6 +8,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.lookup.LeaderLookups;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.table.ByteWriter;
@@ -98,7 +99,7 @@ public final class ShardLeader {
     leases = new LeaseTable(this);
     reads = new LeaseReads(this);
     commits = new Committer(this);
-    lookups = new LeaderLookups(this);
+    lookups = new LeaderLookups(loop, store, new LookupAdapter(this));
     delivery = new NoticeDelivery(this);
     inspector = new FactInspector(this);
     requests = new RequestServer(this);
@@ -190,11 +191,10 @@ public final class ShardLeader {
 
   void onFactApplied(long hash) {
     watchers.onStatusChange(hash);
-    lookups.onFactApplied(hash);
+    lookups.onFactChange(hash);
   }
 
   void onEntryApplied() {
-    lookups.sendResults();
     delivery.sendNotices();
   }
 
@@ -202,6 +202,10 @@ public final class ShardLeader {
     finder.onRevision(revision, changedHashes);
     watchers.onRevision();
     inspector.resumeScans();
+  }
+
+  public LeaderLookups getLookups() {
+    return lookups;
   }
 
   public void onEvidenceReset() {

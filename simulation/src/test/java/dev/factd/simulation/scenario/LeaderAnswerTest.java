@@ -95,7 +95,8 @@ class LeaderAnswerTest {
       context.startWorker();
       LookupResult committed = context.waitUntilValid("quote");
 
-      assertThat(context.lookupFact(1, "quote")).isEqualTo(committed);
+      assertThat(context.lookupFact(1, "quote"))
+          .isEqualTo(committed.toBuilder().setNodeId(1).build());
     }
   }
 

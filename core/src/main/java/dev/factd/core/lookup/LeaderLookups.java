@@ -1,14 +1,23 @@
-package dev.factd.core.shard;
+package dev.factd.core.lookup;
 
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ForwardedLookup;
+import dev.factd.core.wire.ReadSamples;
 import dev.factd.core.wire.ShardReply;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,7 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the lookups that a replica could not answer VALID, and keeps those that wait. */
-final class LeaderLookups {
+public final class LeaderLookups {
   private static final int MAX_REPLY_BYTES = 2 << 20;
 
   /** One forwarded request, and its results that are not yet sent. */
@@ -57,7 +66,11 @@ final class LeaderLookups {
     }
   }
 
-  private final ShardLeader leader;
+  private final EventLoop loop;
+  private final FactStore store;
+  private final RepairEngine engine;
+  private final FrequencySketch readCounts = new FrequencySketch();
+  private final LongSet awaitedHashes = new LongOpenHashSet();
 
   // These hold only what is unanswered, so the limits of the origins bound them.
   private final Long2ObjectOpenHashMap<Set<Waiter>> waiters = new Long2ObjectOpenHashMap<>();
@@ -68,23 +81,28 @@ final class LeaderLookups {
               first.deadlineNanos != second.deadlineNanos
                   ? Long.signum(first.deadlineNanos - second.deadlineNanos)
                   : Long.compare(first.id, second.id));
+  private final LongList changedHashes = new LongArrayList();
   private final List<Call> callsWithResults = new ArrayList<>();
 
-  LeaderLookups(ShardLeader leader) {
-    this.leader = leader;
+  public LeaderLookups(EventLoop loop, FactStore store, RepairEngine engine) {
+    this.loop = loop;
+    this.store = store;
+    this.engine = engine;
   }
 
   /** Call only after a barrier and a leadership check that started after the request arrived. */
-  void receiveLookup(long callId, ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
+  public void receiveLookup(
+      long callId, ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
     // The origin repeats an unanswered call. Each copy replaces the last.
     Call earlierCopy = calls.get(callId);
     if (earlierCopy != null) {
       List.copyOf(earlierCopy.waiters).forEach(this::removeWaiter);
     }
-    Call call = new Call(callId, request, replier, leader.loop.getNanoTime());
+    Call call = new Call(callId, request, replier, loop.getNanoTime());
     for (int index = 0; index < request.getKeysCount(); index++) {
       Waiter waiter = new Waiter(call, index);
-      leader.definitions.absorbRootRow(waiter.hash);
+      engine.applyDefinitionChange(waiter.hash);
+      readCounts.raiseCount(waiter.hash, 1);
       if (!tryAnswer(waiter)) {
         waiters.computeIfAbsent(waiter.hash, _ -> new LinkedHashSet<>(2)).add(waiter);
         call.waiters.add(waiter);
@@ -112,6 +130,9 @@ final class LeaderLookups {
     waiting.remove(waiter);
     if (waiting.isEmpty()) {
       waiters.remove(waiter.hash);
+      if (awaitedHashes.remove(waiter.hash)) {
+        engine.removeWaiter(waiter.hash);
+      }
     }
     Call call = waiter.call;
     call.waiters.remove(waiter);
@@ -123,17 +144,17 @@ final class LeaderLookups {
 
   /** No answer is given while a write of the fact is pending: it may be visible elsewhere. */
   private boolean tryAnswer(Waiter waiter) {
-    if (leader.log.isPending(waiter.hash)) {
-      leader.log.expedite(waiter.hash);
+    if (engine.isWritePending(waiter.hash)) {
       return false;
     }
     Call call = waiter.call;
-    FactRecord record = leader.store.find(waiter.hash, waiter.key);
+    FactRecord record = store.find(waiter.hash, waiter.key);
     LookupResult.Builder result = describeFact(record).setId(waiter.id);
-    Task task = leader.tasks.get(waiter.hash);
-    if (record != null && task != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
-      leader.tasks.promote(task, call.mayWait ? Task.AWAITED : Task.RECENTLY_READ);
-      if (call.mayWait && !leader.delivery.isOutboxFull()) {
+    if (record != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
+      if (call.mayWait && engine.getBlockingSubscription().isEmpty()) {
+        if (awaitedHashes.add(waiter.hash)) {
+          engine.addWaiter(waiter.hash);
+        }
         return false;
       }
       if (call.request.getIncludeStaleValue() && record.isCommitted()) {
@@ -154,47 +175,75 @@ final class LeaderLookups {
 
   /**
    * Describes an applied record that is not pending, and gives it a task if it is stale. Send the
-   * result in the same task, through a replier of {@link RequestServer#receiveRequest}.
+   * result in the same task, unless the store then {@linkplain FactStore#lacksSweep lacks a sweep}.
    */
-  LookupResult.Builder describeFact(@Nullable FactRecord record) {
+  public LookupResult.Builder describeFact(@Nullable FactRecord record) {
     LookupResult.Builder result = LookupResult.newBuilder();
     if (record == null) {
       return result.setStatus(FactStatus.FACT_STATUS_NOT_FOUND);
     }
     result.setVersion(record.getVersion());
-    if (leader.store.isCurrent(record)) {
+    if (store.isCurrent(record)) {
       return result.setStatus(FactStatus.FACT_STATUS_VALID).setValue(record.getValue());
     }
-    Task task = leader.tasks.checkFact(record, Lane.UNKNOWN_CAUSE);
-    String failure = task == null ? null : task.getFailure();
+    String failure = engine.reportStaleRead(record);
     if (failure != null) {
       return result.setStatus(FactStatus.FACT_STATUS_FAILED).setMessage(failure);
     }
-    if (leader.delivery.isOutboxFull()) {
+    if (!engine.getBlockingSubscription().isEmpty()) {
       result.setMessage(
           "repairs have stopped: subscription "
-              + leader.delivery.getBlockingSubscription()
+              + engine.getBlockingSubscription()
               + " has filled the outbox");
     }
     return result.setStatus(FactStatus.FACT_STATUS_STALE);
   }
 
-  long countWaiters() {
+  public long countWaiters() {
     return waiters.values().stream().mapToLong(Set::size).sum();
   }
 
-  boolean hasWaiters(long hash) {
+  /** Returns whether a lookup waits for the fact's repair or for its pending write. */
+  public boolean hasWaiters(long hash) {
     return waiters.containsKey(hash);
   }
 
-  void onFactApplied(long hash) {
-    Set<Waiter> waiting = waiters.get(hash);
-    if (waiting != null) {
-      answerWaiters(waiting);
+  /** Call when a write of the fact has applied, or the fact has failed. It calls nothing back. */
+  public void onFactChange(long hash) {
+    if (waiters.containsKey(hash)) {
+      changedHashes.add(hash);
+      if (changedHashes.size() == 1) {
+        loop.executeUrgently(this::answerChangedFacts);
+      }
     }
   }
 
-  void sendResults() {
+  private void answerChangedFacts() {
+    long[] hashes = changedHashes.toLongArray();
+    changedHashes.clear();
+    for (long hash : hashes) {
+      // If the fact is stale again, its next repair needs the priority.
+      if (awaitedHashes.remove(hash)) {
+        engine.removeWaiter(hash);
+      }
+      answerWaiters(waiters.getOrDefault(hash, Set.of()));
+    }
+    sendResults();
+  }
+
+  /** Estimates the fact's recent lookups on all nodes, from 0 to 127. */
+  public int getReadCount(long factHash) {
+    return readCounts.getCount(factHash);
+  }
+
+  public void receiveSamples(ReadSamples samples) {
+    readCounts.ensureCapacity(store.getTable().getSize());
+    for (int index = 0; index < samples.getFactHashesCount(); index++) {
+      readCounts.incrementCount(samples.getFactHashes(index));
+    }
+  }
+
+  private void sendResults() {
     for (Call call : callsWithResults) {
       call.replier.accept(ShardReply.newBuilder().setLookup(call.unsent));
       call.unsent.clear();
@@ -203,9 +252,10 @@ final class LeaderLookups {
     callsWithResults.clear();
   }
 
-  void tick(long now) {
+  public void tick(long now) {
     while (!deadlines.isEmpty()
-        && (now - deadlines.first().deadlineNanos >= 0 || leader.delivery.isOutboxFull())) {
+        && (now - deadlines.first().deadlineNanos >= 0
+            || !engine.getBlockingSubscription().isEmpty())) {
       Call call = deadlines.removeFirst();
       call.mayWait = false;
       answerWaiters(call.waiters);
@@ -214,7 +264,17 @@ final class LeaderLookups {
   }
 
   /** The origins restart their requests at the next leader. */
-  void stop() {
-    calls.values().forEach(call -> leader.requests.refuseRequest(call.replier));
+  public void stop() {
+    changedHashes.clear();
+    calls
+        .values()
+        .forEach(
+            call ->
+                call.replier.accept(
+                    ShardReply.newBuilder()
+                        .setError(
+                            ErrorDetail.newBuilder()
+                                .setCode(ErrorCode.ERROR_CODE_UNAVAILABLE)
+                                .setMessage("the shard has no reachable leader"))));
   }
 }
