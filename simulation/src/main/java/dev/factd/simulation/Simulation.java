@@ -1,9 +1,7 @@
 package dev.factd.simulation;
 
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
-import static java.util.stream.Collectors.joining;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Operator;
 import dev.factd.simulation.client.Workload;
@@ -31,28 +29,25 @@ public final class Simulation {
   private Simulation() {}
 
   /** Throws an {@link AssertionError} that names the replay command if the seed fails. */
-  public static Summary runSeed(long seed, List<BarrierMode> barrierModes, TraceLevel traceLevel) {
+  public static Summary runSeed(long seed, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runPhases(scheduler, seed % 3 == 0, barrierModes);
+      return runPhases(scheduler, seed % 3 == 0);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
           String.format(
               Locale.ROOT,
-              "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --barrier %s --trace API",
+              "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API",
               seed,
               scheduler.getTimeNanos() / Scheduler.MILLISECOND,
               error instanceof Invariant.Violation ? error.getMessage() : error,
-              seed,
-              barrierModes.stream().map(BarrierMode::toString).collect(joining(","))),
+              seed),
           error);
     }
   }
 
-  private static Summary runPhases(
-      Scheduler scheduler, boolean hasMembershipChanges, List<BarrierMode> barrierModes) {
-    ClusterSettings settings =
-        ClusterSettings.drawSettings(scheduler, hasMembershipChanges, barrierModes);
+  private static Summary runPhases(Scheduler scheduler, boolean hasMembershipChanges) {
+    ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
     RandomGraph.Shape shape = scheduler.drawElement(List.of(RandomGraph.Shape.values()));
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();

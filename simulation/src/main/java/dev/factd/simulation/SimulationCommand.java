@@ -1,6 +1,5 @@
 package dev.factd.simulation;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,12 +37,6 @@ public final class SimulationCommand implements Callable<Integer> {
       names = "--failure-pattern",
       description = "Reports only the failures whose message contains this regular expression.")
   private Pattern failurePattern = Pattern.compile("");
-
-  @Option(
-      names = "--barrier",
-      split = ",",
-      description = "Each run of a node draws one of the given modes: ${COMPLETION-CANDIDATES}.")
-  private List<BarrierMode> barrierModes = List.of(BarrierMode.QUORUM);
 
   @Option(names = "--trace", description = "Prints events: ${COMPLETION-CANDIDATES}.")
   private Scheduler.TraceLevel traceLevel = Scheduler.TraceLevel.NONE;
@@ -85,7 +78,7 @@ public final class SimulationCommand implements Callable<Integer> {
       return;
     }
     try {
-      summaries.add(Simulation.runSeed(seed, barrierModes, traceLevel));
+      summaries.add(Simulation.runSeed(seed, traceLevel));
     } catch (AssertionError failure) {
       if (!failurePattern.matcher(String.valueOf(failure.getMessage())).find()) {
         return;

@@ -87,8 +87,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--server-option",
       paramLabel = "FLAG",
-      description =
-          "A flag for every node, as in --server-option=--barrier=read-index. Repeatable.")
+      description = "A flag for every node, as in --server-option=--shards=12. Repeatable.")
   private List<String> serverArguments = new ArrayList<>();
 
   @Option(

@@ -27,8 +27,7 @@ public record NodeConfig(
     long maxStaleFactCount,
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
-    Set<Integer> survivorIds,
-    BarrierMode barrierMode) {
+    Set<Integer> survivorIds) {
   public static final long DEFAULT_OUTBOX_QUOTA_BYTES = 1L << 30;
   public static final long DEFAULT_SWEEP_INTERVAL_MILLIS = 60_000;
   public static final long DEFAULT_DEAD_NODE_TIMEOUT_MILLIS = 600_000;

@@ -71,10 +71,6 @@ final class LookupHandler {
           lookup.answerKeys();
         };
     Barrier barrier = host.getBarrier();
-    if (barrier.isTableCurrent()) {
-      executor.execute(read);
-      return;
-    }
     if (count <= MAX_EARLY_READ_COUNT && barrier.isHealthy() && lookup.forwardEarly() == count) {
       barrierAdmission.release(count + 1);
       return;

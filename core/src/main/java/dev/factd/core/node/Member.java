@@ -67,7 +67,6 @@ final class Member implements ShardHost, RootListener {
         new RootReplica(
             config.nodeId(),
             random.nextLong(),
-            config.barrierMode(),
             loop,
             directory,
             router::sendMessage,

@@ -3,7 +3,7 @@ package dev.factd.core.root;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
-import dev.factd.core.root.BarrierVariant.Target;
+import dev.factd.core.root.VoterReplies.Target;
 import dev.factd.core.root.WaiterQueue.Waiter;
 import dev.factd.core.wire.Sync;
 import java.util.ArrayDeque;
@@ -15,9 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Runs barrier rounds for the requests that wait. A round completes when the evidence table has
- * reached the revision that the {@link BarrierVariant} derives from its replies. A waiter is served
- * only by a round that started after it arrived. Runs on the node loop, apart from the public
- * methods.
+ * reached the revision that {@link VoterReplies} derives from its replies. A waiter is served only
+ * by a round that started after it arrived. Runs on the node loop, apart from the public methods.
  */
 public final class Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -40,7 +39,7 @@ public final class Barrier {
   private final long incarnation;
   private final EventLoop loop;
   private final EvidenceTable table;
-  private final BarrierVariant variant;
+  private final VoterReplies replies;
   private final Host host;
   private final Pacing pacing = new Pacing();
   private final WaiterQueue waiters;
@@ -70,13 +69,13 @@ public final class Barrier {
       long incarnation,
       EventLoop loop,
       EvidenceTable table,
-      BarrierVariant variant,
+      VoterReplies replies,
       Host host) {
     this.nodeId = nodeId;
     this.incarnation = incarnation;
     this.loop = loop;
     this.table = table;
-    this.variant = variant;
+    this.replies = replies;
     this.host = host;
     this.roundStart = new CoalescedTask(loop, this::startRoundIfDue);
     this.roundTimer = new CoalescedTask(loop, this::startRoundIfDue);
@@ -95,21 +94,12 @@ public final class Barrier {
     return pacing;
   }
 
-  /** Returns true if a request that has already arrived needs no barrier, under a read lease. */
-  public boolean isTableCurrent() {
-    return variant.isTableCurrent();
-  }
-
   /** Calls one of the callbacks on the node loop. */
   public void await(Runnable onSuccess, Consumer<RequestException> onFailure) {
     loop.execute(
         () -> {
-          if (isTableCurrent()) {
-            onSuccess.run();
-          } else {
-            waiters.addWaiter(createWaiter(onSuccess, onFailure));
-            requestRound();
-          }
+          waiters.addWaiter(createWaiter(onSuccess, onFailure));
+          requestRound();
         });
   }
 
@@ -159,7 +149,7 @@ public final class Barrier {
       timedStartNanos = startedNanos;
     }
     Map<Integer, Sync.Builder> requests = new LinkedHashMap<>();
-    variant.addRequests(requests);
+    replies.addRequests(requests);
     leadershipChecks.addRequests(requests);
     requests.values().forEach(sync -> sync.setIncarnation(incarnation).setRound(startedRound));
     Sync.Builder localRequest = requests.remove(nodeId);
@@ -174,7 +164,7 @@ public final class Barrier {
 
   void recordReply(int senderId, Sync reply) {
     if (reply.getIncarnation() == incarnation) {
-      variant.recordReply(senderId, reply);
+      replies.recordReply(senderId, reply);
       leadershipChecks.recordReply(senderId, reply);
     }
   }
@@ -193,7 +183,7 @@ public final class Barrier {
   }
 
   private void completeWaiters() {
-    Target target = variant.findTarget();
+    Target target = replies.findTarget();
     if (target.round() > majorityRound) {
       addTarget(target);
     }
@@ -205,8 +195,7 @@ public final class Barrier {
       completedNanos = loop.getNanoTime();
       isHealthy = true;
     }
-    variant.recordProgress(completedRound);
-    waiters.releaseWaiters(isTableCurrent() ? Long.MAX_VALUE : completedRound);
+    waiters.releaseWaiters(completedRound);
     leadershipChecks.releaseWaiters(completedRound);
   }
 

@@ -7,17 +7,15 @@ import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects committed root entries, from the local replica and from other nodes, and releases each
- * one when it is stable: a majority of the voters has received it, and so have the holders of their
- * read leases, so every later barrier finds it. Runs on the node loop.
+ * one when it is stable: a majority of the voters has received it, so every later barrier finds it.
+ * Runs on the node loop.
  */
 final class EvidenceFeed {
   private static final int MAX_RETAINED_COUNT = 4096;
@@ -47,15 +45,11 @@ final class EvidenceFeed {
     long receivedRevision;
     long sentRevision;
 
-    // From the message with receivedRevision, or null while the peer does not know them.
-    @Nullable List<Integer> laggingHolderIds;
-
     // When the peer last acknowledged an entry, or the oldest unacknowledged one was sent.
     long progressNanos;
     int resendCount;
   }
 
-  final ReadLeaseGrants grants;
   private final int nodeId;
   private final RootState state;
   private final EventLoop loop;
@@ -79,7 +73,6 @@ final class EvidenceFeed {
     this.state = state;
     this.loop = loop;
     this.applier = applier;
-    this.grants = new ReadLeaseGrants(loop);
   }
 
   /** Sets the voters to assume until the log has supplied a layout. */
@@ -153,9 +146,6 @@ final class EvidenceFeed {
       peer.progressNanos = loop.getNanoTime();
       peer.resendCount = 0;
     }
-    if (sync.getReceivedRevision() == peer.receivedRevision) {
-      peer.laggingHolderIds = sync.getHasUnknownHolders() ? null : sync.getLaggingHoldersList();
-    }
     learnStableRevision(sync.getStableRevision());
     if (sync.getBaseRevision() <= receivedRevision) {
       sync.getEntriesList().forEach(this::receiveEntry);
@@ -165,12 +155,6 @@ final class EvidenceFeed {
   /** Fills in this node's progress, and the entries that the peer lacks. */
   void fillSync(int peerId, Sync.Builder sync, boolean isIdleLeader) {
     sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
-    sync.setHasUnknownHolders(grants.hasUnknownHolders());
-    for (int holderId : grants.getHolderIds()) {
-      if (!hasReceived(holderId, receivedRevision)) {
-        sync.addLaggingHolders(holderId);
-      }
-    }
     Peer peer = getPeer(peerId);
     if (peer.receivedRevision >= receivedRevision
         || retained.isEmpty()
@@ -238,20 +222,11 @@ final class EvidenceFeed {
   private boolean isReceivedByMajority(List<Integer> voters, long revision) {
     int count = 0;
     for (int voter : voters) {
-      if (hasReceived(voter, revision) && haveHoldersReceived(voter, revision)) {
+      if (hasReceived(voter, revision)) {
         count++;
       }
     }
     return 2 * count > voters.size();
-  }
-
-  /** A lease that {@code voter} grants later makes its holder wait for {@code revision}. */
-  private boolean haveHoldersReceived(int voter, long revision) {
-    Collection<Integer> holderIds =
-        voter != nodeId
-            ? getPeer(voter).laggingHolderIds
-            : grants.hasUnknownHolders() ? null : grants.getHolderIds();
-    return holderIds != null && holderIds.stream().allMatch(id -> hasReceived(id, revision));
   }
 
   private boolean hasReceived(int receiverId, long revision) {

@@ -5,7 +5,6 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
@@ -68,7 +67,6 @@ public final class RootReplica implements StateMachine {
   public RootReplica(
       int nodeId,
       long incarnation,
-      BarrierMode barrierMode,
       EventLoop loop,
       LeaderDirectory directory,
       BiConsumer<Integer, PeerMessage> sender,
@@ -81,8 +79,7 @@ public final class RootReplica implements StateMachine {
     this.sender = sender;
     this.listener = listener;
     this.feed = new EvidenceFeed(nodeId, state, loop, this::applyStable);
-    this.exchange =
-        new SyncExchange(nodeId, incarnation, barrierMode, loop, this, feed, sender, votingTerms);
+    this.exchange = new SyncExchange(nodeId, incarnation, loop, this, feed, sender, votingTerms);
     this.exchangeAdvance = new CoalescedTask(loop, exchange::advance);
     this.barrier = exchange.barrier;
     this.leaderTicker = new LeaderTicker(directory, sender);
@@ -152,10 +149,6 @@ public final class RootReplica implements StateMachine {
 
   int getLeaderId() {
     return directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
-  }
-
-  long getVotingTerm() {
-    return group == null ? ConsensusGroup.RECOVERING : group.getVotingTerm();
   }
 
   boolean isIdleLeader() {

@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Sync;
@@ -9,24 +8,21 @@ import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 
 /**
- * Sends and receives {@link Sync} messages: it answers the barrier requests of every variant, and
- * passes replies to the barrier and entries to the feed. Runs on the node loop.
+ * Sends and receives {@link Sync} messages: it answers barrier requests, and passes replies to the
+ * barrier and entries to the feed. Runs on the node loop.
  */
 final class SyncExchange implements Barrier.Host {
   final Barrier barrier;
   private final int nodeId;
   private final RootReplica root;
   private final EvidenceFeed feed;
-  private final ReadLeaseGrants grants;
   private final BiConsumer<Integer, PeerMessage> sender;
   private final IntToLongFunction shardVotingTerms;
-  private final boolean isLeaseHolder;
   private long pushedProgress;
 
   SyncExchange(
       int nodeId,
       long incarnation,
-      BarrierMode mode,
       EventLoop loop,
       RootReplica root,
       EvidenceFeed feed,
@@ -35,17 +31,10 @@ final class SyncExchange implements Barrier.Host {
     this.nodeId = nodeId;
     this.root = root;
     this.feed = feed;
-    this.grants = feed.grants;
     this.sender = sender;
     this.shardVotingTerms = shardVotingTerms;
-    this.isLeaseHolder = mode == BarrierMode.READ_LEASE;
-    BarrierVariant variant =
-        switch (mode) {
-          case QUORUM -> new QuorumVariant(feed);
-          case READ_INDEX -> new ReadIndexVariant(nodeId, feed, root::getLeaderId, this::isLeader);
-          case READ_LEASE -> new ReadLeaseVariant(loop, feed, root.getTable());
-        };
-    this.barrier = new Barrier(nodeId, incarnation, loop, root.getTable(), variant, this);
+    this.barrier =
+        new Barrier(nodeId, incarnation, loop, root.getTable(), new VoterReplies(feed), this);
   }
 
   void receiveSync(int senderId, Sync sync) {
@@ -59,16 +48,7 @@ final class SyncExchange implements Barrier.Host {
   }
 
   private void answerRequest(int senderId, Sync request) {
-    if (request.getLeaseExpiryNanos() > 0) {
-      grants.grantLease(senderId);
-    }
-    if (request.getIsReadIndex() && isLeader()) {
-      barrier.awaitAsLeader(
-          new Barrier.LeaderClaim(
-              LeaderDirectory.ROOT_GROUP, root.getLeaderTerm(), feed.getVoters()),
-          () -> sendSync(senderId, createReply(request).setIsReadIndex(true)),
-          _ -> {}); // The requester repeats its round.
-    } else if (request.getRound() > 0 || request.getEntriesCount() > 0) {
+    if (request.getRound() > 0 || request.getEntriesCount() > 0) {
       sendSync(senderId, createReply(request));
     }
   }
@@ -79,18 +59,13 @@ final class SyncExchange implements Barrier.Host {
             .setIsReply(true)
             .setIncarnation(request.getIncarnation())
             .setRound(request.getRound())
-            .setLeaseExpiryNanos(request.getLeaseExpiryNanos())
             .setIsCaughtUp(root.isCaughtUp());
     for (int groupId : request.getGroupIdsList()) {
-      reply.addGroupIds(groupId).addTerms(getVotingTerm(groupId));
+      reply
+          .addGroupIds(groupId)
+          .addTerms(shardVotingTerms.applyAsLong(LeaderDirectory.getShard(groupId)));
     }
     return reply;
-  }
-
-  private long getVotingTerm(int groupId) {
-    return groupId == LeaderDirectory.ROOT_GROUP
-        ? root.getVotingTerm()
-        : shardVotingTerms.applyAsLong(LeaderDirectory.getShard(groupId));
   }
 
   @Override
@@ -118,20 +93,13 @@ final class SyncExchange implements Barrier.Host {
   }
 
   void tick() {
-    if (grants.removeExpiredLeases()) {
-      broadcastSync();
-      advance();
-    }
     barrier.tick();
   }
 
-  /**
-   * Without being asked, the leader tells every node of new entries and of their stability, and a
-   * lease holder tells them which entries it has received.
-   */
+  /** Without being asked, the leader tells every node of new entries and of their stability. */
   private void pushProgress() {
-    long progress = feed.getReceivedRevision() + (isLeader() ? root.getTable().getRevision() : 0);
-    if ((isLeader() || isLeaseHolder) && progress != pushedProgress) {
+    long progress = feed.getReceivedRevision() + root.getTable().getRevision();
+    if (isLeader() && progress != pushedProgress) {
       pushedProgress = progress;
       broadcastSync();
     }

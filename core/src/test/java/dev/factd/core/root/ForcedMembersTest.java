@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.factd.consensus.ConsensusFactory;
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.wire.ClusterLayout;
@@ -22,7 +21,6 @@ class ForcedMembersTest {
       new RootReplica(
           0,
           1,
-          BarrierMode.QUORUM,
           loop,
           new LeaderDirectory(loop),
           (_, _) -> {},

@@ -3,7 +3,6 @@ package dev.factd.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftSettings;
@@ -127,13 +126,6 @@ public final class ServerOptions {
       defaultValue = "" + NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
       description = "A node's replicas are rebuilt elsewhere after this silence. Default: 600000.")
   long deadNodeTimeoutMillis;
-
-  @Option(
-      names = "--barrier",
-      paramLabel = "MODE",
-      description =
-          "How this node's reads learn of acknowledged writes: ${COMPLETION-CANDIDATES}. read-lease assumes bounded clock drift. Default: quorum.")
-  BarrierMode barrierMode = BarrierMode.QUORUM;
 
   @Option(
       names = "--bind",
@@ -292,8 +284,7 @@ public final class ServerOptions {
         maxStaleFactCount,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
-        survivorIds,
-        barrierMode);
+        survivorIds);
   }
 
   /** Returns the recovery flag with its value in a canonical form, or an empty string. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,20 +81,6 @@ final class ServerOptionsTest {
         .hasMessageContaining("data-directory is '" + path + "'");
     assertThatThrownBy(() -> parseOptions(flags, Map.of("FACTD_DATA_DIRECTORY", path)))
         .hasMessageContaining("data-directory is '" + path + "'");
-  }
-
-  @Test
-  void parsesTheBarrierMode() {
-    String flags = REQUIRED + formatNodes(1);
-    assertThat(parseOptions(flags, Map.of()).createNodeConfig().barrierMode())
-        .isEqualTo(BarrierMode.QUORUM);
-    assertThat(
-            parseOptions(flags + " --barrier read-lease", Map.of())
-                .createNodeConfig()
-                .barrierMode())
-        .isEqualTo(BarrierMode.READ_LEASE);
-    assertThatThrownBy(() -> parseOptions(flags + " --barrier lease", Map.of()))
-        .hasMessageContainingAll("--barrier", "'lease'", "READ_INDEX");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.factd.simulation.cluster;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.simulation.consensus.RaftSettings;
@@ -15,7 +14,6 @@ import java.util.stream.IntStream;
  * @param spareNodeCount nodes that run from the start and wait until they are added
  * @param shardLoopCount the number of loops that the shards of one node share
  * @param maxClockDrift the largest relative error of a clock's rate
- * @param barrierModes each run of a node draws one of these
  */
 public record ClusterSettings(
     int nodeCount,
@@ -27,14 +25,9 @@ public record ClusterSettings(
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
     double maxClockDrift,
-    List<BarrierMode> barrierModes,
     RaftSettings raft) {
-  /** The rates of two clocks then differ by at most 25%, which read leases assume. */
-  private static final double MAX_READ_LEASE_DRIFT = 0.11;
 
-  public static ClusterSettings drawSettings(
-      Scheduler scheduler, boolean hasSpareNodes, List<BarrierMode> barrierModes) {
-    double driftLimit = barrierModes.contains(BarrierMode.READ_LEASE) ? MAX_READ_LEASE_DRIFT : 0.3;
+  public static ClusterSettings drawSettings(Scheduler scheduler, boolean hasSpareNodes) {
     int nodeCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 6));
     int replicaCount = nodeCount < 5 ? nodeCount : scheduler.drawElement(List.of(3, 3, 5));
     int shardCount = scheduler.drawElement(List.of(1, 1, 2, 2, 3, 4, 5, 6));
@@ -48,8 +41,7 @@ public record ClusterSettings(
         scheduler.drawElement(List.of(100L, 500L, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)),
         // With spare nodes, the timeout is so short that faults move replicas too.
         hasSpareNodes ? 1_000 : NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
-        scheduler.drawElement(List.of(0.0, 0.01, driftLimit)),
-        barrierModes,
+        scheduler.drawElement(List.of(0.0, 0.01, 0.3)),
         RaftSettings.drawSettings(scheduler));
   }
 
@@ -61,7 +53,7 @@ public record ClusterSettings(
         .build();
   }
 
-  NodeConfig createNodeConfig(int nodeId, BarrierMode barrierMode) {
+  NodeConfig createNodeConfig(int nodeId) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
             .mapToObj(ClusterSettings::createNodeInfo)
@@ -75,7 +67,6 @@ public record ClusterSettings(
         Long.MAX_VALUE,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
-        Set.of(),
-        barrierMode);
+        Set.of());
   }
 }

@@ -4,7 +4,6 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
@@ -124,11 +123,8 @@ public final class FaultInjector {
         });
   }
 
-  /** A jump would violate the bounded drift that read leases assume. */
   private void advanceClock() {
-    if (!cluster.getSettings().barrierModes().contains(BarrierMode.READ_LEASE)) {
-      drawTargetProcess().advanceClock(drawDurationNanos() * 10);
-    }
+    drawTargetProcess().advanceClock(drawDurationNanos() * 10);
   }
 
   private void changeNetworkQuality() {

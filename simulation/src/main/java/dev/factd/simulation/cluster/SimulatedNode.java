@@ -1,14 +1,12 @@
 package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.ConsensusFactory;
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.node.Node;
 import dev.factd.core.placement.Layouts;
-import dev.factd.core.root.ReadLeaseGrants;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Limits;
@@ -33,7 +31,6 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedProcess.Loop nodeLoop;
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
-  private final BarrierMode barrierMode;
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
@@ -53,9 +50,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
-    List<BarrierMode> modes = settings.barrierModes();
-    barrierMode = modes.size() == 1 ? modes.getFirst() : cluster.getScheduler().drawElement(modes);
-    node = new Node(settings.createNodeConfig(nodeId, barrierMode), this);
+    node = new Node(settings.createNodeConfig(nodeId), this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();
   }
@@ -180,13 +175,6 @@ public final class SimulatedNode implements Environment, NodeProbe {
         voter ->
             network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
                 || network.isLinkDownSince(nodeId, voter, Network.PEER_CHANNEL, timeNanos));
-  }
-
-  @Override
-  public long getReadLeaseNanos() {
-    return barrierMode == BarrierMode.READ_LEASE
-        ? process.toSchedulerNanos(ReadLeaseGrants.HOLDER_DURATION_NANOS)
-        : 0;
   }
 
   @Override

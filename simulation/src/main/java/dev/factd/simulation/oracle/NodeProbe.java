@@ -13,9 +13,6 @@ public interface NodeProbe {
   /** Returns whether the node has had no round trip to a root majority since a scheduler time. */
   boolean isInMinoritySince(long timeNanos);
 
-  /** Returns for how long the node may read without a round trip, in scheduler time. */
-  long getReadLeaseNanos();
-
   /** Returns whether no root majority could send to the node since a scheduler time. */
   boolean isUnreachableSince(long timeNanos);
 

@@ -328,7 +328,7 @@ public final class RecordingNode implements NodeApi {
   private void checkMajorityWasReachable(Instant start, String action) {
     history.checkInvariant(
         P5_MINORITY_REFUSES,
-        !probe.isInMinoritySince(start.timeNanos() - probe.getReadLeaseNanos()),
+        !probe.isInMinoritySince(start.timeNanos()),
         () -> "node " + probe.getNodeId() + " " + action + " in a minority since " + start);
   }
 

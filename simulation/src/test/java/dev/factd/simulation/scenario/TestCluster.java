@@ -5,7 +5,6 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
@@ -81,24 +80,6 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(long seed, int shardCount, long outboxQuotaBytes, long sweepIntervalMillis) {
-    this(seed, shardCount, outboxQuotaBytes, sweepIntervalMillis, BarrierMode.QUORUM);
-  }
-
-  TestCluster(long seed, BarrierMode barrierMode) {
-    this(
-        seed,
-        1,
-        NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
-        NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
-        barrierMode);
-  }
-
-  private TestCluster(
-      long seed,
-      int shardCount,
-      long outboxQuotaBytes,
-      long sweepIntervalMillis,
-      BarrierMode barrierMode) {
     this(
         seed,
         new ClusterSettings(
@@ -111,7 +92,6 @@ final class TestCluster implements AutoCloseable {
             sweepIntervalMillis,
             NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
             0,
-            List.of(barrierMode),
             RAFT_SETTINGS));
     electLeader(ROOT_GROUP, 0);
     electLeader(SHARD_GROUP, SHARD_LEADER);

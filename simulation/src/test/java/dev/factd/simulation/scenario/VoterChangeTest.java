@@ -5,7 +5,6 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.api.BarrierMode;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
@@ -15,7 +14,6 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +36,8 @@ class VoterChangeTest {
       context.network.dropMessages(
           (_, receiverId, channel) -> channel == groupId && receiverId != 0);
       context.waitUntil(() -> hasJointEntry.test(outgoing));
+      // It can win the election only with the entries that follow the joint entry too.
+      context.runFor(200);
       dropGroupMessages(context, groupId, 20);
       // It leads in the joint configuration, and nobody receives the entry that ends it.
       outgoing.startElection();
@@ -124,7 +124,6 @@ class VoterChangeTest {
             NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
             NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
             0,
-            List.of(BarrierMode.QUORUM),
             TestCluster.RAFT_SETTINGS));
   }
 

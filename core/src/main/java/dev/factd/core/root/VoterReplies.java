@@ -9,32 +9,32 @@ import java.util.Map;
  * Takes the highest revision among a majority of the root voters. That majority intersects the one
  * that made a revision stable. Runs on the node loop.
  */
-final class QuorumVariant implements BarrierVariant {
+final class VoterReplies {
+  /** {@code revision} covers every revision that was stable when {@code round} started. */
+  record Target(long round, long revision) {}
+
   private final EvidenceFeed feed;
   private final MajorityTracker repliedRounds = new MajorityTracker();
   private final Int2LongOpenHashMap repliedRevisions = new Int2LongOpenHashMap();
 
-  QuorumVariant(EvidenceFeed feed) {
+  VoterReplies(EvidenceFeed feed) {
     this.feed = feed;
   }
 
-  @Override
-  public void addRequests(Map<Integer, Sync.Builder> requests) {
+  void addRequests(Map<Integer, Sync.Builder> requests) {
     for (int voter : feed.getVoters()) {
       requests.put(voter, Sync.newBuilder());
     }
   }
 
-  @Override
-  public void recordReply(int senderId, Sync reply) {
+  void recordReply(int senderId, Sync reply) {
     if (reply.getIsCaughtUp()) {
       repliedRounds.recordValue(senderId, reply.getRound());
       repliedRevisions.mergeLong(senderId, reply.getReceivedRevision(), Math::max);
     }
   }
 
-  @Override
-  public Target findTarget() {
+  Target findTarget() {
     List<Integer> voters = feed.getVoters();
     long round = repliedRounds.findMajorityValue(voters);
     long revision = 0;
