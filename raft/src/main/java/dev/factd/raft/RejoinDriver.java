@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.CommittedMembers;
 import static java.util.Objects.requireNonNull;
 
 import dev.factd.consensus.LogPosition;
@@ -28,6 +29,7 @@ final class RejoinDriver implements Rejoin.Host {
   private final RaftNode node;
   private final GroupChannel channel;
   private final Delivery delivery;
+  private final boolean hasDamagedCopy;
 
   private @Nullable Rejoin rejoin;
   private @Nullable LogPosition catchUpTarget;
@@ -39,12 +41,12 @@ final class RejoinDriver implements Rejoin.Host {
       GroupDefinition definition,
       RaftNode node,
       GroupChannel channel,
-      Delivery delivery) {
+      Delivery delivery, boolean hasDamagedCopy) {
     this.context = context;
     this.definition = definition;
     this.node = node;
     this.channel = channel;
-    this.delivery = delivery;
+    this.delivery = delivery; this.hasDamagedCopy = hasDamagedCopy;
   }
 
   /** Starts to rejoin, after the node has loaded its disk. */
@@ -52,7 +54,7 @@ final class RejoinDriver implements Rejoin.Host {
     rejoin =
         new Rejoin(
             context.nodeId(),
-            definition.knownMembers(),
+            getKnownMembers(),
             context.settings().survivors(),
             ThreadLocalRandom.current().nextLong(),
             this);
@@ -60,6 +62,15 @@ final class RejoinDriver implements Rejoin.Host {
       LOG.warn("Group {} trusts its disk by operator override", definition.groupId());
       rejoin.trustDisk();
     }
+  }
+
+  /** A damaged copy proves that the group has a log, so no replica may found it again, empty. */
+  private CommittedMembers getKnownMembers() {
+    CommittedMembers known = definition.knownMembers();
+    return hasDamagedCopy
+        ? new CommittedMembers(
+            known.members(), LogPosition.max(known.position(), new LogPosition(1, 1)), known.targetVoters())
+        : known;
   }
 
   /** Any thread may call it. */
@@ -156,6 +167,9 @@ final class RejoinDriver implements Rejoin.Host {
     }
     mayCampaign = getRejoin().isRestored();
     description = getRejoin().describeWait();
+    if (hasDamagedCopy && node.readState().lastEntry().equals(LogPosition.EMPTY)) {
+      description = getRejoin().describeWait() + "; its files are in damaged/, so it needs an intact replica";
+    }
     LogPosition target = getRejoin().getCatchUpTarget();
     if (target != null && !target.equals(catchUpTarget)) {
       catchUpTarget = target;

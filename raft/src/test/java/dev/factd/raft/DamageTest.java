@@ -47,6 +47,37 @@ class DamageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void groupWhoseEveryCopyIsDamagedOrWipedIsNotFoundedAgain(int damagedCount) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(3, 10);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1, 2);
+      cluster.saveDisk(0);
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        if (nodeId < damagedCount) {
+          flipByte(cluster.getGroupDirectory(nodeId).resolve("term"), 15);
+        } else {
+          cluster.wipeDisk(nodeId);
+        }
+      }
+      cluster.startVoters();
+      await().until(() -> cluster.getNode(0).group().describeRecovery().contains("damaged/"));
+      // The second start finds no damage, only empty replicas.
+      cluster.crashNodes(0, 1, 2);
+      cluster.startVoters();
+
+      TestCluster.assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+
+      cluster.crashNodes(0);
+      cluster.restoreDisk(0);
+      cluster.startNodes(0);
+      cluster.waitForConvergence();
+    }
+  }
+
   @Test
   void groupOfOneDropsTornTail() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1)) {

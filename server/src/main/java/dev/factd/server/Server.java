@@ -1,5 +1,7 @@
 package dev.factd.server;
 
+import dev.factd.raft.storage.SnapshotFile;
+import java.util.List;
 import static java.util.stream.Collectors.toSet;
 
 import dev.factd.core.api.NodeConfig;
@@ -75,6 +77,8 @@ final class Server {
       RecoveryMarker recoveryMarker =
           new RecoveryMarker(directory.getPath(), options.formatRecoveryFlag());
       recoveryMarker.checkIsNotRepeated();
+      SnapshotFile.loadCompressionLibrary(
+          List.of(directory.getScratchDirectory(), Path.of(System.getProperty("java.io.tmpdir"))));
       EventLoops loops = new EventLoops();
       PeerTransport transport = createTransport(loops);
       RaftConsensus consensus =

@@ -13,8 +13,11 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The durable file operations of one replica, and the destination of their errors. Thread-safe. */
-public final class Disk {
+public class Disk {
   private static final long SHRINK_STEP_BYTES = 4 << 20;
+
+  /** The JDK keeps a direct buffer as large as a thread's largest read. */
+  private static final int MAX_READ_BYTES = 1 << 20;
 
   /** An operation that may fail with a disk error. */
   interface Operation {
@@ -58,6 +61,21 @@ public final class Disk {
     }
   }
 
+  void syncData(Path file, FileChannel channel) throws IOException { DurableFiles.syncChannel(channel, false);
+  }
+
+  /**
+   * Writes the bytes in {@code [offset, endOffset)} again, so that the next sync covers them. After
+   * a failed sync, Linux marks the unwritten pages clean and keeps them in the page cache, where
+   * the next process reads them as if they were on the disk.
+   */
+  void rewriteRange(Path file, FileChannel channel, long offset, long endOffset) throws IOException {
+    for (long position = offset; position < endOffset; position += MAX_READ_BYTES) {
+      int length = (int) Math.min(MAX_READ_BYTES, endOffset - position);
+      writeFully(file, channel, readFully(file, channel, position, length), position);
+    }
+  }
+
   /** Creates or replaces {@code file} atomically and durably. */
   void replaceFile(Path file, ByteBuffer content) throws IOException {
     checkSpace(file);
@@ -76,8 +94,7 @@ public final class Disk {
       return;
     }
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      writeFully(file, channel, content, 0);
-      DurableFiles.syncChannel(channel, false);
+      writeFully(file, channel, content, 0); syncData(file, channel);
     }
   }
 
@@ -85,8 +102,7 @@ public final class Disk {
       throws IOException {
     ByteBuffer data = ByteBuffer.allocate(length);
     while (data.position() < length) {
-      // The JDK keeps a direct buffer as large as a thread's largest read.
-      data.limit(Math.min(length, data.position() + (1 << 20)));
+      data.limit(Math.min(length, data.position() + MAX_READ_BYTES));
       if (channel.read(data, offset + data.position()) < 0) {
         throw new DamagedDataException(file, "it ends before offset " + (offset + length));
       }

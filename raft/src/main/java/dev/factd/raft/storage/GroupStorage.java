@@ -1,5 +1,7 @@
 package dev.factd.raft.storage;
 
+import java.io.File;
+import java.util.regex.Pattern;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
@@ -15,15 +17,20 @@ import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The verified files of one replica. docs/storage.md describes them. */
-public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, SegmentLogStorage log) {
+/**
+ * The verified files of one replica. docs/storage.md describes them.
+ *
+ * @param hasDamagedCopy whether {@code damaged/} holds files of the group, which is then not new
+ */
+public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, SegmentLogStorage log, boolean hasDamagedCopy) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
+  private static final Pattern DIGIT_PATTERN = Pattern.compile("\\p{Nd}");
 
   /**
    * Opens or creates the files of a group.
    *
    * @param isReplaceable whether other replicas can replace damaged data; it is then moved to
-   *     {@code damaged/<group id>} and the storage starts empty
+   *     {@code damaged/} and the storage starts empty
    */
   public static GroupStorage open(
       Disk disk, Path dataDirectory, int groupId, long segmentBytes, boolean isReplaceable)
@@ -35,9 +42,7 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
         FileFormat.rejectNewerVersion(file);
       }
     }
-    try {
-      return openVerified(disk, directory, segmentBytes);
-    } catch (DamagedDataException e) {
+    normalizeFileNames(directory); try { return openVerified(disk, directory, segmentBytes, !listDamagedCopies(dataDirectory, groupId).isEmpty()); } catch (DamagedDataException e) {
       if (!isReplaceable) {
         throw new IOException(
             String.format(
@@ -48,9 +53,13 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
                 dataDirectory),
             e);
       }
-      Path target = moveGroup(dataDirectory, "damaged", groupId);
-      LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId);
-      return openVerified(disk, directory, segmentBytes);
+      Path firstTarget = resolveGroup(dataDirectory, "damaged", groupId);
+      Path target = firstTarget;
+      for (int copyNumber = 2; Files.exists(target); copyNumber++) {
+        target = Path.of(firstTarget + "." + copyNumber);
+      }
+      moveDirectory(directory, target);
+      LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId); return openVerified(disk, directory, segmentBytes, true);
     }
   }
 
@@ -95,18 +104,40 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
 
   /** Deletes the files of a closed replica. A crash leaves all of them or none. */
   public static void delete(Path dataDirectory, int groupId) throws IOException {
-    if (Files.exists(resolveGroup(dataDirectory, "groups", groupId))) {
-      FileUtils.deleteDirectory(moveGroup(dataDirectory, "deleted", groupId).toFile());
+    Path directory = resolveGroup(dataDirectory, "groups", groupId);
+    Path target = resolveGroup(dataDirectory, "deleted", groupId);
+    FileUtils.deleteDirectory(target.toFile());
+    if (Files.exists(directory)) {
+      moveDirectory(directory, target);
+      FileUtils.deleteDirectory(target.toFile());
     }
   }
 
-  private static GroupStorage openVerified(Disk disk, Path directory, long segmentBytes)
-      throws IOException {
-    TermStorage terms = new TermStorage(disk, directory.resolve("term"));
+  /** Release 0.3.0 wrote the digits of the default locale into file names. */
+  private static void normalizeFileNames(Path directory) throws IOException {
+    for (File file : FileUtils.listFiles(directory.toFile(), null, true)) {
+      String name =
+          DIGIT_PATTERN.matcher(file.getName()).replaceAll(digit -> Integer.valueOf(digit.group()).toString());
+      if (!name.equals(file.getName())) {
+        Files.move(file.toPath(), file.toPath().resolveSibling(name));
+      }
+    }
+  }
+
+  private static List<Path> listDamagedCopies(Path dataDirectory, int groupId) throws IOException {
+    Path parent = dataDirectory.resolve("damaged");
+    return Files.exists(parent) ? Disk.listFiles(parent, groupId + "(\\.\\d+)?") : List.of();
+  }
+
+  private static GroupStorage openVerified(Disk disk, Path directory, long segmentBytes, boolean hasDamagedCopy) throws IOException { TermStorage terms = new TermStorage(disk, directory.resolve("term"));
     SnapshotDirectory snapshots = new SnapshotDirectory(disk, directory.resolve("snapshot"));
     Path logDirectory = directory.resolve("log");
     Disk.createDirectoriesDurably(logDirectory);
-    if (terms.getTerm() > 0 && Disk.listFiles(logDirectory, Segment.NAME_PATTERN).isEmpty()) {
+    // The previous process may have stopped between a rename and the sync of its directory.
+    for (Path path : List.of(directory, logDirectory, directory.resolve("snapshot"))) {
+      DurableFiles.syncFile(path);
+    }
+    if (terms.getTerm() > 0 && !SegmentLogStorage.hasSegment(logDirectory)) {
       throw new DamagedDataException(logDirectory, "it has no segment");
     }
     SegmentLogStorage log = new SegmentLogStorage(disk, logDirectory, segmentBytes);
@@ -121,16 +152,12 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
       log.shutdown();
       throw new DamagedDataException(directory, "the term file is missing");
     }
-    return new GroupStorage(terms, snapshots, log);
+    return new GroupStorage(terms, snapshots, log, hasDamagedCopy);
   }
 
-  private static Path moveGroup(Path dataDirectory, String parentName, int groupId)
-      throws IOException {
-    Path target = resolveGroup(dataDirectory, parentName, groupId);
-    FileUtils.deleteDirectory(target.toFile());
-    Disk.createDirectoriesDurably(dataDirectory.resolve(parentName));
-    DurableFiles.renameFile(resolveGroup(dataDirectory, "groups", groupId), target);
-    return target;
+  private static void moveDirectory(Path source, Path target) throws IOException {
+    Disk.createDirectoriesDurably(target.resolve("..").normalize());
+    DurableFiles.renameFile(source, target);
   }
 
   private static Path resolveGroup(Path dataDirectory, String parentName, int groupId) {

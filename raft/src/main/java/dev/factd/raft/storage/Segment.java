@@ -48,6 +48,9 @@ final class Segment implements Closeable {
   private long endOffset = HEADER_BYTES;
   private long fileSize;
 
+  /** The offset of the last sync marker that {@link #open} found, or the end of the header. */
+  private long lastMarkerOffset = HEADER_BYTES;
+
   private Segment(Disk disk, Path file, FileChannel channel) throws IOException {
     this.disk = disk;
     this.file = file;
@@ -59,12 +62,15 @@ final class Segment implements Closeable {
     fileSize = channel.size();
   }
 
-  static Segment create(Disk disk, Path directory, long firstIndex) throws IOException {
-    Path file = directory.resolve(String.format(Locale.ROOT, "%020d.segment", firstIndex));
+  static Path resolveFile(Path directory, long firstIndex) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.segment", firstIndex));
+  }
+
+  /** Atomically creates the file of a segment without entries. */
+  static void createFile(Disk disk, Path file, long firstIndex) throws IOException {
     ByteBuffer header = FileFormat.SEGMENT.allocateBuffer(HEADER_BYTES - FileFormat.PREAMBLE_BYTES);
     header.putLong(firstIndex).putLong(ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE);
     disk.replaceFile(file, FileFormat.appendChecksum(header).flip());
-    return open(disk, file, index -> {});
   }
 
   /** Verifies every record, and passes the index of each configuration entry to the consumer. */
@@ -87,7 +93,7 @@ final class Segment implements Closeable {
     int offset = HEADER_BYTES;
     while (true) {
       if (isSyncMarker(content, offset)) {
-        offset += Long.BYTES;
+        lastMarkerOffset = offset; offset += Long.BYTES;
         continue;
       }
       int bodyOffset = offset + EntryCodec.HEADER_BYTES;
@@ -156,6 +162,12 @@ final class Segment implements Closeable {
     syncAndMark();
   }
 
+  /** Makes the intact records after the last sync marker durable, and drops a torn write. */
+  void recoverTail() throws IOException {
+    disk.rewriteRange(file, channel, lastMarkerOffset, endOffset);
+    truncateFrom(getNextIndex());
+  }
+
   /** Durably removes the entries from {@code nextIndex} on, and any torn write after the rest. */
   void truncateFrom(long nextIndex) throws IOException {
     synchronized (this) {
@@ -205,7 +217,7 @@ final class Segment implements Closeable {
   }
 
   private void syncAndMark() throws IOException {
-    DurableFiles.syncChannel(channel, false);
+    disk.syncData(file, channel);
     writeAtEnd(ByteBuffer.allocate(Long.BYTES).putLong(0, salt ^ endOffset));
   }
 

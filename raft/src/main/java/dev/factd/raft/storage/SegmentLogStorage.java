@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * any thread reads. See journal/raft-log-store.md.
  */
 public final class SegmentLogStorage implements LogStorage {
+  /** Marks the segment that replaces all others. Its creation is the commit point of a reset. */
+  private static final String RESET_SUFFIX = ".reset";
+
+  private static final String RESET_PATTERN = Segment.NAME_PATTERN + "\\" + RESET_SUFFIX;
+
   private static final Executor DELETER =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-delete-", 0).factory());
 
@@ -70,7 +75,11 @@ public final class SegmentLogStorage implements LogStorage {
     }
   }
 
-  private void openSegments() throws IOException {
+  static boolean hasSegment(Path directory) throws IOException {
+    return !Disk.listFiles(directory, Segment.NAME_PATTERN + "|" + RESET_PATTERN).isEmpty();
+  }
+
+  private void openSegments() throws IOException { completeReset();
     for (Path file : Disk.listFiles(directory, Segment.NAME_PATTERN)) {
       Segment segment = Segment.open(disk, file, configurationIndexes::add);
       long expectedIndex = segments.isEmpty() ? segment.getFirstIndex() : lastIndex + 1;
@@ -84,7 +93,7 @@ public final class SegmentLogStorage implements LogStorage {
       addSegment(1);
     }
     firstIndex = segments.firstKey();
-    getLastSegment().truncateFrom(lastIndex + 1);
+    getLastSegment().recoverTail();
   }
 
   @Override
@@ -216,18 +225,26 @@ public final class SegmentLogStorage implements LogStorage {
 
   @Override
   public boolean reset(long nextLogIndex) {
-    // An older segment that outlived the newer ones would leave a gap.
+    // A background deletion must not overlap those of the reset.
     return deletion.join()
         && removeEntries(
             () -> {
-              while (segments.ceilingKey(firstIndex) != null) {
-                deleteLastSegment();
-              }
               shutdown();
-              addSegment(nextLogIndex);
-              firstIndex = nextLogIndex;
-              lastIndex = nextLogIndex - 1;
+              Path file = Segment.resolveFile(directory, nextLogIndex);
+              Segment.createFile(disk, Path.of(file + RESET_SUFFIX), nextLogIndex);
+              openSegments();
             });
+  }
+
+  /** Finishes a reset that has passed its commit point, if there is one. */
+  private void completeReset() throws IOException {
+    for (Path replacement : Disk.listFiles(directory, RESET_PATTERN)) {
+      for (Path file : Disk.listFiles(directory, Segment.NAME_PATTERN)) {
+        Disk.deleteDurably(file);
+      }
+      String name = replacement.getFileName().toString().replace(RESET_SUFFIX, "");
+      DurableFiles.renameFile(replacement, directory.resolve(name));
+    }
   }
 
   private boolean removeEntries(Disk.Operation removal) {
@@ -245,7 +262,9 @@ public final class SegmentLogStorage implements LogStorage {
   }
 
   private void addSegment(long segmentFirstIndex) throws IOException {
-    segments.put(segmentFirstIndex, Segment.create(disk, directory, segmentFirstIndex));
+    Path file = Segment.resolveFile(directory, segmentFirstIndex);
+    Segment.createFile(disk, file, segmentFirstIndex);
+    segments.put(segmentFirstIndex, Segment.open(disk, file, _ -> {}));
   }
 
   private void deleteLastSegment() throws IOException {

@@ -1,5 +1,6 @@
 package dev.factd.raft.storage;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotDownload extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int CHUNK_BYTES = 512 << 10;
+  private static final long MAX_UNSYNCED_BYTES = SnapshotFile.SYNC_INTERVAL_BYTES + CHUNK_BYTES;
   private static final int THROTTLE_POLL_MILLIS = 5;
 
   /** Reads a part of a snapshot file on another node. */
@@ -94,8 +96,10 @@ public final class SnapshotDownload extends SnapshotCopier {
 
   private boolean downloadTo(Path path)
       throws IOException, ExecutionException, InterruptedException {
-    try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+    try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
       long offset = channel.size();
+      disk.rewriteRange(path, channel, Math.max(0, offset - MAX_UNSYNCED_BYTES), offset);
+      disk.syncData(path, channel);
       long syncedOffset = offset;
       while (offset < fileBytes && !isCancelled) {
         int allowedBytes = (int) throttle.throttledByThroughput(CHUNK_BYTES);
@@ -110,11 +114,11 @@ public final class SnapshotDownload extends SnapshotCopier {
         disk.writeFully(path, channel, chunk, offset);
         offset = channel.size();
         if (offset - syncedOffset >= SnapshotFile.SYNC_INTERVAL_BYTES) {
-          DurableFiles.syncChannel(channel, false);
+          disk.syncData(path, channel);
           syncedOffset = offset;
         }
       }
-      DurableFiles.syncChannel(channel, false);
+      disk.syncData(path, channel);
       return !isCancelled;
     }
   }

@@ -1,5 +1,8 @@
 package dev.factd.raft.storage;
 
+import com.github.luben.zstd.util.Native;
+import java.util.List;
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -42,6 +45,25 @@ public record SnapshotFile(
   /** Produces the uncompressed state. */
   public interface StateWriter {
     void writeTo(OutputStream output) throws IOException;
+  }
+
+  /**
+   * Extracts and loads the native zstd library, which would otherwise happen at the first snapshot.
+   * It uses the first of {@code directories} that is writable and not mounted {@code noexec}.
+   */
+  public static void loadCompressionLibrary(List<Path> directories) throws IOException {
+    List<String> errors = new ArrayList<>();
+    for (Path directory : directories) {
+      try {
+        Native.load(directory.toFile());
+        return;
+      } catch (LinkageError e) {
+        errors.add(e.getMessage());
+      }
+    }
+    throw new IOException(
+        "cannot load zstd from any of %s; set -Djava.io.tmpdir in FACTD_JAVA_OPTIONS to a writable directory that is not mounted noexec: %s"
+            .formatted(directories, errors));
   }
 
   /** Writes {@code state} durably. */

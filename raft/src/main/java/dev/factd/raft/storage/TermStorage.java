@@ -24,7 +24,10 @@ public final class TermStorage implements RaftMetaStorage {
     this.disk = disk;
     this.file = file;
     if (Files.exists(file)) {
-      ByteBuffer body = FileFormat.TERM.readBlock(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+      ByteBuffer body = FileFormat.TERM.readBlock(file, content);
+      // The last sync of the file may have failed; see Disk.rewriteRange.
+      disk.writeSectorFile(file, content);
       term = body.getLong();
       int nodeId = body.getInt();
       votedFor = nodeId == NO_VOTE ? PeerId.emptyPeer() : Peers.toPeerId(nodeId);
