@@ -1,8 +1,8 @@
 package dev.factd.raft;
 
-import dev.factd.consensus.CommittedMembers;
 import static java.util.Objects.requireNonNull;
 
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
@@ -41,12 +41,14 @@ final class RejoinDriver implements Rejoin.Host {
       GroupDefinition definition,
       RaftNode node,
       GroupChannel channel,
-      Delivery delivery, boolean hasDamagedCopy) {
+      Delivery delivery,
+      boolean hasDamagedCopy) {
     this.context = context;
     this.definition = definition;
     this.node = node;
     this.channel = channel;
-    this.delivery = delivery; this.hasDamagedCopy = hasDamagedCopy;
+    this.delivery = delivery;
+    this.hasDamagedCopy = hasDamagedCopy;
   }
 
   /** Starts to rejoin, after the node has loaded its disk. */
@@ -69,7 +71,9 @@ final class RejoinDriver implements Rejoin.Host {
     CommittedMembers known = definition.knownMembers();
     return hasDamagedCopy
         ? new CommittedMembers(
-            known.members(), LogPosition.max(known.position(), new LogPosition(1, 1)), known.targetVoters())
+            known.members(),
+            LogPosition.max(known.position(), new LogPosition(1, 1)),
+            known.targetVoters())
         : known;
   }
 
@@ -168,7 +172,8 @@ final class RejoinDriver implements Rejoin.Host {
     mayCampaign = getRejoin().isRestored();
     description = getRejoin().describeWait();
     if (hasDamagedCopy && node.readState().lastEntry().equals(LogPosition.EMPTY)) {
-      description = getRejoin().describeWait() + "; its files are in damaged/, so it needs an intact replica";
+      description =
+          getRejoin().describeWait() + "; its files are in damaged/, so it needs an intact replica";
     }
     LogPosition target = getRejoin().getCatchUpTarget();
     if (target != null && !target.equals(catchUpTarget)) {

@@ -66,7 +66,8 @@ final class Replica {
     snapshotter =
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
     applier = new Applier(node, delivery, snapshotter, leadership, thread);
-    rejoin = new RejoinDriver(context, definition, node, channel, delivery, storage.hasDamagedCopy());
+    rejoin =
+        new RejoinDriver(context, definition, node, channel, delivery, storage.hasDamagedCopy());
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
     SnapshotTransfers transfers =
         new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);

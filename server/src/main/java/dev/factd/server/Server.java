@@ -1,7 +1,5 @@
 package dev.factd.server;
 
-import dev.factd.raft.storage.SnapshotFile;
-import java.util.List;
 import static java.util.stream.Collectors.toSet;
 
 import dev.factd.core.api.NodeConfig;
@@ -10,6 +8,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
 import dev.factd.raft.storage.DurableFiles;
+import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.ClientDelay;
@@ -34,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

@@ -1,5 +1,7 @@
 package dev.factd.core.fact;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
@@ -113,13 +115,12 @@ public final class FactStore {
     return !record.getListedClosure().hasChangedEntry(suspectHash, evidence) && isCurrent(record);
   }
 
-  boolean advanceOrdinal(long term, long ordinal) {
-    if (ordinal != (term == entryTerm ? entryOrdinal + 1 : 1)) {
-      return false;
-    }
+  void advanceOrdinal(long term, long ordinal) {
+    long expected = term == entryTerm ? entryOrdinal + 1 : 1;
+    checkState(
+        ordinal == expected, "expected entry %s of term %s, got entry %s", expected, term, ordinal);
     entryTerm = term;
     entryOrdinal = ordinal;
-    return true;
   }
 
   void putFact(long hash, byte[] source, int offset, int length) {

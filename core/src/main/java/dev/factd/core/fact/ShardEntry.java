@@ -1,5 +1,7 @@
 package dev.factd.core.fact;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
@@ -86,14 +88,15 @@ public final class ShardEntry {
   }
 
   /**
-   * Applies an entry that the log stored in {@code logTerm}. Returns false, and changes nothing, if
-   * its leader wrote it in another term or an earlier entry of that leader is missing.
+   * Applies an entry that the log stored in {@code logTerm}. Throws, which stops the node, if its
+   * leader wrote it in another term or an earlier entry of that leader is missing.
    */
-  public static boolean apply(byte[] payload, long logTerm, FactStore store) {
+  public static void apply(byte[] payload, long logTerm, FactStore store) {
     ByteReader reader = new ByteReader(payload, 0);
-    if (reader.readVarint() != logTerm || !store.advanceOrdinal(logTerm, reader.readVarint())) {
-      return false;
-    }
+    long term = reader.readVarint();
+    long ordinal = reader.readVarint();
+    checkState(term == logTerm, "the log stored an entry of term %s in term %s", term, logTerm);
+    store.advanceOrdinal(term, ordinal);
     prefetchFacts(new ByteReader(payload, reader.getPosition()), store);
     Outbox outbox = store.getOutbox();
     while (reader.hasRemaining()) {
@@ -116,7 +119,6 @@ public final class ShardEntry {
         default -> throw new IllegalStateException("unknown shard log operation " + operation);
       }
     }
-    return true;
   }
 
   /** Overlaps the cache misses of the leading run of puts, which is most of an entry. */

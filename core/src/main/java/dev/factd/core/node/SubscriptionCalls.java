@@ -6,9 +6,9 @@ import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Applies validated subscription changes in every shard. Thread-safe. */
 final class SubscriptionCalls {
@@ -31,20 +31,25 @@ final class SubscriptionCalls {
     return writes
         .resolveRequestId(request.getRequestId())
         .thenApply(id -> request.toBuilder().setRequestId(id))
-        .thenCompose(call -> callShards(0, ShardRequest.newBuilder().setUnsubscribe(call).build()))
+        .thenCompose(
+            call -> callShards(List.of(), ShardRequest.newBuilder().setUnsubscribe(call).build()))
         .thenApply(_ -> UnsubscribeResponse.getDefaultInstance());
   }
 
   /** Shard 0 goes first, so that concurrent requests with different prefixes have one winner. */
   private CompletableFuture<List<ShardReply>> subscribeInShards(SubscribeRequest request) {
     ShardRequest call = ShardRequest.newBuilder().setSubscribe(request).build();
-    return member.calls.call(0, call.toBuilder()).thenCompose(_ -> callShards(1, call));
+    CompletableFuture<ShardReply> firstPart = member.calls.call(0, call.toBuilder());
+    return firstPart.thenCompose(_ -> callShards(List.of(firstPart), call));
   }
 
-  private CompletableFuture<List<ShardReply>> callShards(int firstShard, ShardRequest request) {
-    return ClusterCalls.awaitAll(
-        IntStream.range(firstShard, member.getShardCount())
-            .mapToObj(shard -> member.calls.call(shard, request.toBuilder()))
-            .toList());
+  /** Calls the shards after those that {@code earlierParts} went to. */
+  private CompletableFuture<List<ShardReply>> callShards(
+      List<CompletableFuture<ShardReply>> earlierParts, ShardRequest request) {
+    List<CompletableFuture<ShardReply>> parts = new ArrayList<>(earlierParts);
+    for (int shard = parts.size(); shard < member.getShardCount(); shard++) {
+      parts.add(member.calls.call(shard, request.toBuilder()));
+    }
+    return ClusterCalls.awaitChange(parts);
   }
 }

@@ -50,6 +50,8 @@ final class LeaderLog {
   private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
   private Batch openBatch = new Batch();
   private long bytesInFlight;
+  // The notices join the open entry only when it is flushed.
+  private int noticeBytes;
   private long ordinal;
   private long lastVersion;
   private long flushedNanos;
@@ -98,7 +100,7 @@ final class LeaderLog {
   }
 
   boolean isFull() {
-    return bytesInFlight + entry.getLength() >= MAX_BYTES_IN_FLIGHT;
+    return bytesInFlight + entry.getLength() + noticeBytes >= MAX_BYTES_IN_FLIGHT;
   }
 
   /** Returns the version that the next notice will have. Entries apply in order or not at all. */
@@ -114,7 +116,9 @@ final class LeaderLog {
       openEntry().putFact(hash, record);
     }
     if (notice != null) {
-      notices.addNotices(notice.setVersion(++lastVersion));
+      Notice numbered = notice.setVersion(++lastVersion).build();
+      notices.addNotices(numbered);
+      noticeBytes += numbered.getSerializedSize();
     }
     openBatch.hashes.add(hash);
     pendingWrites.put(hash, new PendingWrite(record, openBatch));
@@ -125,7 +129,7 @@ final class LeaderLog {
 
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */
   ShardEntry openEntry() {
-    if (entry.getLength() >= MAX_ENTRY_BYTES) {
+    if (entry.getLength() + noticeBytes >= MAX_ENTRY_BYTES) {
       flushEntry();
     }
     if (entry.getLength() == 0) {
@@ -189,6 +193,7 @@ final class LeaderLog {
     if (notices.getNoticesCount() > 0) {
       entry.addNotices(notices.setShard(leader.shard).setLastVersion(lastVersion).build());
       notices.clear();
+      noticeBytes = 0;
     }
     byte[] payload = entry.takeBytes();
     flushedNanos = leader.loop.getNanoTime();

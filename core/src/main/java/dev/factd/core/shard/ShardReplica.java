@@ -246,7 +246,8 @@ public final class ShardReplica implements StateMachine {
   public void applyEntry(long logIndex, long term, byte[] payload) {
     appliedIndex = logIndex;
     ShardLeader current = leader;
-    if (ShardEntry.apply(payload, term, store) && current != null && current.term == term) {
+    ShardEntry.apply(payload, term, store);
+    if (current != null && current.term == term) {
       current.log.onEntryApplied();
     }
   }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -143,9 +144,19 @@ class ShardDecodingTest {
         .isInstanceOfAny(IOException.class, IndexOutOfBoundsException.class);
   }
 
+  @Example
+  void entryOfAnotherTermOrAfterAGapStopsTheReplica() {
+    ShardEntry entry = new ShardEntry();
+    entry.begin(TERM + 1, 1);
+    assertThatThrownBy(() -> applyEntry(entry.takeBytes())).hasMessageContaining("in term " + TERM);
+    entry.begin(TERM, 2);
+    assertThatThrownBy(() -> applyEntry(entry.takeBytes()))
+        .hasMessageContaining("expected entry 1");
+  }
+
   private static FactStore applyEntry(byte[] payload) {
     FactStore store = new FactStore(new EvidenceTable(), new MemoryNoticeLog());
-    var _ = ShardEntry.apply(payload, TERM, store);
+    ShardEntry.apply(payload, TERM, store);
     return store;
   }
 

@@ -61,7 +61,8 @@ public class Disk {
     }
   }
 
-  void syncData(Path file, FileChannel channel) throws IOException { DurableFiles.syncChannel(channel, false);
+  void syncData(Path file, FileChannel channel) throws IOException {
+    DurableFiles.syncChannel(channel, false);
   }
 
   /**
@@ -69,7 +70,8 @@ public class Disk {
    * a failed sync, Linux marks the unwritten pages clean and keeps them in the page cache, where
    * the next process reads them as if they were on the disk.
    */
-  void rewriteRange(Path file, FileChannel channel, long offset, long endOffset) throws IOException {
+  void rewriteRange(Path file, FileChannel channel, long offset, long endOffset)
+      throws IOException {
     for (long position = offset; position < endOffset; position += MAX_READ_BYTES) {
       int length = (int) Math.min(MAX_READ_BYTES, endOffset - position);
       writeFully(file, channel, readFully(file, channel, position, length), position);
@@ -94,7 +96,8 @@ public class Disk {
       return;
     }
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      writeFully(file, channel, content, 0); syncData(file, channel);
+      writeFully(file, channel, content, 0);
+      syncData(file, channel);
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.factd.raft.storage;
 
-import java.io.File;
-import java.util.regex.Pattern;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.raft.rpc.Peers;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param hasDamagedCopy whether {@code damaged/} holds files of the group, which is then not new
  */
-public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, SegmentLogStorage log, boolean hasDamagedCopy) {
+public record GroupStorage(
+    TermStorage terms, SnapshotDirectory snapshots, SegmentLogStorage log, boolean hasDamagedCopy) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
   private static final Pattern DIGIT_PATTERN = Pattern.compile("\\p{Nd}");
 
@@ -42,7 +43,11 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
         FileFormat.rejectNewerVersion(file);
       }
     }
-    normalizeFileNames(directory); try { return openVerified(disk, directory, segmentBytes, !listDamagedCopies(dataDirectory, groupId).isEmpty()); } catch (DamagedDataException e) {
+    normalizeFileNames(directory);
+    try {
+      return openVerified(
+          disk, directory, segmentBytes, !listDamagedCopies(dataDirectory, groupId).isEmpty());
+    } catch (DamagedDataException e) {
       if (!isReplaceable) {
         throw new IOException(
             String.format(
@@ -59,7 +64,8 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
         target = Path.of(firstTarget + "." + copyNumber);
       }
       moveDirectory(directory, target);
-      LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId); return openVerified(disk, directory, segmentBytes, true);
+      LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId);
+      return openVerified(disk, directory, segmentBytes, true);
     }
   }
 
@@ -117,7 +123,9 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
   private static void normalizeFileNames(Path directory) throws IOException {
     for (File file : FileUtils.listFiles(directory.toFile(), null, true)) {
       String name =
-          DIGIT_PATTERN.matcher(file.getName()).replaceAll(digit -> Integer.valueOf(digit.group()).toString());
+          DIGIT_PATTERN
+              .matcher(file.getName())
+              .replaceAll(digit -> Integer.valueOf(digit.group()).toString());
       if (!name.equals(file.getName())) {
         Files.move(file.toPath(), file.toPath().resolveSibling(name));
       }
@@ -129,7 +137,9 @@ public record GroupStorage(TermStorage terms, SnapshotDirectory snapshots, Segme
     return Files.exists(parent) ? Disk.listFiles(parent, groupId + "(\\.\\d+)?") : List.of();
   }
 
-  private static GroupStorage openVerified(Disk disk, Path directory, long segmentBytes, boolean hasDamagedCopy) throws IOException { TermStorage terms = new TermStorage(disk, directory.resolve("term"));
+  private static GroupStorage openVerified(
+      Disk disk, Path directory, long segmentBytes, boolean hasDamagedCopy) throws IOException {
+    TermStorage terms = new TermStorage(disk, directory.resolve("term"));
     SnapshotDirectory snapshots = new SnapshotDirectory(disk, directory.resolve("snapshot"));
     Path logDirectory = directory.resolve("log");
     Disk.createDirectoriesDurably(logDirectory);

@@ -93,7 +93,8 @@ final class Segment implements Closeable {
     int offset = HEADER_BYTES;
     while (true) {
       if (isSyncMarker(content, offset)) {
-        lastMarkerOffset = offset; offset += Long.BYTES;
+        lastMarkerOffset = offset;
+        offset += Long.BYTES;
         continue;
       }
       int bodyOffset = offset + EntryCodec.HEADER_BYTES;

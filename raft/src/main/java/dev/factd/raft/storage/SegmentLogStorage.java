@@ -79,7 +79,8 @@ public final class SegmentLogStorage implements LogStorage {
     return !Disk.listFiles(directory, Segment.NAME_PATTERN + "|" + RESET_PATTERN).isEmpty();
   }
 
-  private void openSegments() throws IOException { completeReset();
+  private void openSegments() throws IOException {
+    completeReset();
     for (Path file : Disk.listFiles(directory, Segment.NAME_PATTERN)) {
       Segment segment = Segment.open(disk, file, configurationIndexes::add);
       long expectedIndex = segments.isEmpty() ? segment.getFirstIndex() : lastIndex + 1;

@@ -1,7 +1,7 @@
 package dev.factd.raft.storage;
 
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.error.RaftError;

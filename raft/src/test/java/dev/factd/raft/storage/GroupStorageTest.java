@@ -146,7 +146,8 @@ class GroupStorageTest {
             storage.snapshots(),
             (_, _, offset, maxBytes) ->
                 CompletableFuture.completedFuture(
-                    content.slice((int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
+                    content.slice(
+                        (int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
             byteCount -> byteCount,
             SnapshotDownload.formatUri(1, source))) {
       download.join();

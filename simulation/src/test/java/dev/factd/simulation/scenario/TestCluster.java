@@ -66,6 +66,7 @@ final class TestCluster implements AutoCloseable {
   final Map<String, Integer> functionVersions = new TreeMap<>(Map.of(FUNCTION, 1));
   final ClientTransport transport;
   final Writer writer;
+  final Subscriber auditSubscriber;
 
   TestCluster(long seed) {
     this(seed, 1);
@@ -105,7 +106,7 @@ final class TestCluster implements AutoCloseable {
     network = cluster.getNetwork();
     transport = new ClientTransport(cluster);
     writer = new Writer(cluster, transport);
-    startSubscriber("audit");
+    auditSubscriber = startSubscriber("audit");
   }
 
   /** Matches the messages to and from a node on the given channels, or on all if none is given. */
