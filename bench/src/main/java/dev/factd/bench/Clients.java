@@ -1,12 +1,16 @@
 package dev.factd.bench;
 
 import dev.factd.bench.graph.Family;
+import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
 import dev.factd.client.ClientOptions;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +79,28 @@ public final class Clients {
       return Event.NoticeKind.DELETED;
     }
     return notice.getIsUnchanged() ? Event.NoticeKind.UNCHANGED : Event.NoticeKind.CHANGED;
+  }
+
+  /** Returns the definition of a fact, with the input references {@code hints}. */
+  public static Definition createDefinition(Graph graph, int fact, int[] hints) {
+    Family family = graph.getFunction(fact).getFamily();
+    Definition.Builder definition =
+        Definition.newBuilder().setKey(family.getKey(fact)).setFunction(family.name());
+    Arrays.stream(hints)
+        .distinct()
+        .forEach(reference -> definition.addInputHints(graph.getInputKey(reference)));
+    return definition.build();
+  }
+
+  /** Classifies the outcome of a commit. */
+  public static Event.AttemptOutcome toAttemptOutcome(Outcome outcome) {
+    return switch (outcome) {
+      case OUTCOME_ACCEPTED -> Event.AttemptOutcome.ACCEPTED;
+      case OUTCOME_TOKEN_SUPERSEDED, OUTCOME_LEASE_EXPIRED -> Event.AttemptOutcome.REJECTED_FENCED;
+      case OUTCOME_FACT_CURRENT, OUTCOME_EVIDENCE_SUPERSEDED ->
+          Event.AttemptOutcome.REJECTED_OUTDATED;
+      default -> Event.AttemptOutcome.UNKNOWN;
+    };
   }
 
   public static Event.Status toHistoryStatus(FactStatus status) {

@@ -15,7 +15,6 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.LookupResult;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -52,7 +51,7 @@ final class BulkRequests {
           (client, facts) -> {
             List<Definition> definitions =
                 facts.stream()
-                    .map(fact -> createDefinition(family, fact, hints.apply(fact)))
+                    .map(fact -> Clients.createDefinition(graph, fact, hints.apply(fact)))
                     .toList();
             while (hasBackpressure.getAsBoolean()) {
               Thread.sleep(BACKPRESSURE_POLL_INTERVAL);
@@ -87,15 +86,6 @@ final class BulkRequests {
   private Batches createBatches() {
     return new Batches(
         context.clientOptions(), context.getIndex(), context.configuration().roleCount());
-  }
-
-  private Definition createDefinition(Family family, int fact, int[] hints) {
-    Definition.Builder definition =
-        Definition.newBuilder().setKey(family.getKey(fact)).setFunction(family.name());
-    Arrays.stream(hints)
-        .distinct()
-        .forEach(reference -> definition.addInputHints(graph.getInputKey(reference)));
-    return definition.build();
   }
 
   /** Repeating a definition changes nothing, so a request with any outcome may be retried. */

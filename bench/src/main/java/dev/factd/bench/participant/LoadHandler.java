@@ -1,10 +1,10 @@
 package dev.factd.bench.participant;
 
 import dev.factd.bench.control.Message;
-import dev.factd.bench.graph.Dependents;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.graph.IndexSampler;
+import dev.factd.bench.graph.LookupKeys;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.sample.SampleWriter;
 import dev.factd.bench.timing.Interval;
@@ -69,25 +69,8 @@ final class LoadHandler implements RoleHandler {
   }
 
   private void addTraffic(Message.Burst burst, boolean hasWarmup) {
-    Workload.Lookups lookups = burst.lookups();
-    Family family = graph.getFamily(lookups.from());
-    int entryIndex = trafficEntries.size();
-    if (lookups.dependentsOf() == null) {
-      IndexSampler sampler =
-          graph.createLookupSampler(family, lookups.selector(), family.count(), entryIndex);
-      trafficEntries.add(
-          new Traffic(burst, hasWarmup, draw -> family.firstId() + sampler.sampleIndex(draw)));
-      return;
-    }
-    int evidence = graph.parseId(lookups.dependentsOf());
-    int[] facts =
-        new Dependents(graph, id -> id == evidence, id -> graph.computeEvidenceDigest(id, 0))
-            .listFacts(family);
-    if (facts.length > 0) {
-      IndexSampler sampler =
-          graph.createLookupSampler(family, lookups.selector(), facts.length, entryIndex);
-      trafficEntries.add(new Traffic(burst, hasWarmup, draw -> facts[sampler.sampleIndex(draw)]));
-    }
+    LookupKeys.createSequence(graph, burst.lookups(), trafficEntries.size())
+        .ifPresent(facts -> trafficEntries.add(new Traffic(burst, hasWarmup, facts)));
   }
 
   private LookupClient createClient() {

@@ -1,6 +1,7 @@
 package dev.factd.bench.participant;
 
 import com.google.protobuf.ByteString;
+import dev.factd.bench.Clients;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Graph;
@@ -228,11 +229,6 @@ final class WorkerHandler implements RoleHandler {
     if (attempt.kind() != Attempt.Kind.COMMIT) {
       return AttemptOutcome.ABANDONED;
     }
-    return switch (attempt.outcome()) {
-      case OUTCOME_ACCEPTED -> AttemptOutcome.ACCEPTED;
-      case OUTCOME_TOKEN_SUPERSEDED, OUTCOME_LEASE_EXPIRED -> AttemptOutcome.REJECTED_FENCED;
-      case OUTCOME_FACT_CURRENT, OUTCOME_EVIDENCE_SUPERSEDED -> AttemptOutcome.REJECTED_OUTDATED;
-      default -> AttemptOutcome.UNKNOWN;
-    };
+    return Clients.toAttemptOutcome(attempt.outcome());
   }
 }
