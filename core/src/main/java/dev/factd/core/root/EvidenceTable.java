@@ -22,6 +22,7 @@ public final class EvidenceTable {
   private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
   private volatile long revision;
   private volatile long droppedThrough;
+  private volatile long recoveryEpoch;
 
   public long getRevision() {
     return revision;
@@ -45,7 +46,15 @@ public final class EvidenceTable {
    * not 0, because a node that lags may still have a dropped row, and would find the reader stale.
    */
   public long getAbsentVersion() {
-    return droppedThrough;
+    return Math.max(droppedThrough, recoveryEpoch);
+  }
+
+  /**
+   * Returns the revision at which an operator last recovered the cluster, or 0. An earlier result
+   * may derive from a lost write, so that revision counts as a change of every function.
+   */
+  public long getRecoveryEpoch() {
+    return recoveryEpoch;
   }
 
   public long getNewestTombstoneRevision() {
@@ -54,12 +63,15 @@ public final class EvidenceTable {
 
   /** No fact key or function has a higher {@link #getVersion version} than this. */
   public long getNewestDefinitionRevision() {
-    return rows.newestDefinitionRevision;
+    return Math.max(rows.newestDefinitionRevision, recoveryEpoch);
   }
 
-  /** Returns the revision that last wrote or deleted the key, or 0. */
+  /** Returns the revision that last changed the key, or 0. See {@link #getRecoveryEpoch}. */
   public long getVersion(long hash) {
     long stored = rows.versions[KeyHash.getKind(hash)].get(hash);
+    if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+      return Math.max(stored >>> 1, recoveryEpoch);
+    }
     return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
   }
 
@@ -118,6 +130,12 @@ public final class EvidenceTable {
 
   void setRevision(long revision) {
     this.revision = revision;
+  }
+
+  void setRecoveryEpoch(long epoch) {
+    recoveryEpoch = epoch;
+    // Voids the cached checks of closures.
+    changeCount.addAndGet(RECENT_CHANGE_COUNT);
   }
 
   void dropTombstones(long revision) {

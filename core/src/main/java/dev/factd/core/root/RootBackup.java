@@ -18,6 +18,7 @@ public final class RootBackup {
     RootSnapshot.Contents contents = RootSnapshot.read(input);
     header = contents.header();
     table.replaceRows(contents.rows());
+    table.setRecoveryEpoch(header.getRecoveryEpoch());
     table.dropTombstones(header.getDroppedThrough());
   }
 

@@ -24,6 +24,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
     void replaceState(RootState state) {
       state.table.dropTombstones(header.getDroppedThrough());
       state.table.replaceRows(rows);
+      // After the rows, so that a reader of the old rows has recorded the old epoch.
+      state.table.setRecoveryEpoch(header.getRecoveryEpoch());
       state.table.setRevision(header.getRevision());
       state.history = history;
       state.layout = header.getLayout();
@@ -42,6 +44,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
         RootSnapshotHeader.newBuilder()
             .setRevision(state.table.getRevision())
             .setDroppedThrough(state.table.getDroppedThrough())
+            .setRecoveryEpoch(state.table.getRecoveryEpoch())
             .setLayout(state.layout)
             .putAllHoldPolicies(state.holdPolicies)
             .build();

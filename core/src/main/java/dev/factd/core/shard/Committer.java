@@ -231,7 +231,11 @@ final class Committer {
       closure = builder.takeClosure();
     }
     long version = leader.log.getNextVersion();
-    boolean isUnchanged = stored.isCommitted() && stored.getValue().equals(value);
+    boolean isUnchanged =
+        stored.isCommitted()
+            && stored.getValue().equals(value)
+            // A subscriber may hold the value of a commit that a recovery has lost.
+            && stored.getValidatedRevision() >= leader.evidence.getRecoveryEpoch();
     RecordEncoder.Commit commit =
         new RecordEncoder.Commit(
             version,

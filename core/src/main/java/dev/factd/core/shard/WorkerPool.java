@@ -84,9 +84,10 @@ final class WorkerPool {
 
   /** Reads the function's version again, and finds the workers that have it. */
   void refreshFunction(FunctionState function) {
+    function.revision = leader.evidence.getVersion(function.hash);
     RootRecord row = leader.evidence.getRecord(function.hash);
     function.version = EvidenceTable.getFunctionVersion(row);
-    function.revision = row == null ? 0 : row.version();
+
     function.relistOffers();
     if (function.workerCount > 0) {
       List<Task> tasks = List.copyOf(function.tasksWithoutWorker);
