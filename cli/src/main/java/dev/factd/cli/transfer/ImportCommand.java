@@ -15,7 +15,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
@@ -42,6 +41,8 @@ public final class ImportCommand extends OutputCommand {
 
   @Option(names = "--dry-run", description = "Only check the file. Needs no cluster.")
   private boolean isDryRun;
+
+  private long skippedLineCount;
 
   @Override
   public Integer call() throws IOException {
@@ -77,15 +78,27 @@ public final class ImportCommand extends OutputCommand {
     Progress progress = new Progress(this::printDiagnostic);
     long recordCount =
         input.validate(
-            count -> progress.report(() -> "checked " + formatCount(count) + " records"));
+            count -> progress.report(() -> "checked " + formatCount(count) + " records"),
+            this::reportSkippedLine);
     if (isDryRun) {
       printResult(
-          formatCount(recordCount) + " valid records", () -> Map.of("record_count", recordCount));
+          formatCount(recordCount) + " valid records" + formatSkippedCount(),
+          () ->
+              ImmutableMap.of("record_count", recordCount, "skipped_line_count", skippedLineCount));
       return;
     }
     try (FactdClient client = connection.connect()) {
       writeRecords(input, recordCount, new BatchWriter(client, isRedefining), progress);
     }
+  }
+
+  private void reportSkippedLine(long lineNumber, String cause) {
+    skippedLineCount++;
+    printDiagnostic("skipping line " + lineNumber + ": " + Text.escapeControls(cause));
+  }
+
+  private String formatSkippedCount() {
+    return skippedLineCount == 0 ? "" : "; lines skipped: " + formatCount(skippedLineCount);
   }
 
   private void writeRecords(
@@ -106,12 +119,20 @@ public final class ImportCommand extends OutputCommand {
     }
     long writtenCount = writer.getWrittenCount();
     printResult(
-        "imported %s records in %s: %s written, %s unchanged"
+        "imported %s records in %s: %s written, %s unchanged%s"
             .formatted(
                 total,
                 Text.formatSeconds(progress.getElapsedMillis()),
                 formatCount(writtenCount),
-                formatCount(recordCount - writtenCount)),
-        () -> ImmutableMap.of("record_count", recordCount, "written_count", writtenCount));
+                formatCount(recordCount - writtenCount),
+                formatSkippedCount()),
+        () ->
+            ImmutableMap.of(
+                "record_count",
+                recordCount,
+                "written_count",
+                writtenCount,
+                "skipped_line_count",
+                skippedLineCount));
   }
 }

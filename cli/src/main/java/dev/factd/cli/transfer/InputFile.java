@@ -39,9 +39,10 @@ final class InputFile {
    * @return the record count
    * @throws CommandException with the line and cause of each of the first bad rows
    */
-  long validate(LongConsumer progress) throws IOException {
+  long validate(LongConsumer progress, SkipListener skipListener) throws IOException {
     Long2LongOpenHashMap lineNumbersByKeyHash = new Long2LongOpenHashMap();
     readRecords(
+        skipListener,
         record -> {
           long firstLineNumber =
               lineNumbersByKeyHash.putIfAbsent(hashKey(record), record.lineNumber());
@@ -57,11 +58,21 @@ final class InputFile {
 
   /** Passes each valid record to {@code handler}, then fails if there were bad rows. */
   void readRecords(RecordHandler handler) throws IOException {
+    readRecords((_, _) -> {}, handler);
+  }
+
+  private void readRecords(SkipListener skipListener, RecordHandler handler) throws IOException {
+    SpreadsheetRowFilter filter = new SpreadsheetRowFilter(options, skipListener);
     List<String> errors = new ArrayList<>();
     try (TextInput input = TextInput.open(file, options.charset)) {
       RowReader rows =
           switch (format) {
-            case CSV, TSV -> CsvRowReader.open(input, parser::isHeader);
+            case CSV, TSV ->
+                new CsvRowReader(
+                    input,
+                    new CsvHeaderFinder(
+                        options.headerLineNumber, parser::hasRequiredColumns, skipListener),
+                    skipListener);
             case JSONL -> new JsonRowReader(input);
           };
       while (errors.size() < MAX_REPORTED_ERROR_COUNT) {
@@ -70,7 +81,9 @@ final class InputFile {
           if (row == null) {
             break;
           }
-          handler.handleRecord(parser.parseRow(row));
+          if (format == FileFormat.JSONL || filter.shouldImport(row)) {
+            handler.handleRecord(parser.parseRow(row));
+          }
         } catch (BadRowException e) {
           errors.add(e.getMessage());
         }

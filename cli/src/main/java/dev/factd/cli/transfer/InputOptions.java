@@ -30,4 +30,25 @@ final class InputOptions {
 
   @Option(names = "--ignore-other-columns", description = "Skip unknown columns and fields.")
   boolean ignoreOtherColumns;
+
+  @Option(
+      names = "--header-line",
+      paramLabel = "NUMBER",
+      description =
+          "The line of the CSV header. Every line above it is skipped. Default: detected.")
+  @Nullable Integer headerLineNumber;
+
+  @Option(
+      names = "--total-rows",
+      paramLabel = "refuse|skip|store",
+      description =
+          "What to do with a CSV row whose key is a label such as Total. Default: refuse.")
+  SpreadsheetRowFilter.Action totalRows = SpreadsheetRowFilter.Action.REFUSE;
+
+  @Option(
+      names = "--missing-values",
+      paramLabel = "refuse|skip|store",
+      description =
+          "What to do with a CSV value that is blank, or an error such as #N/A. Default: refuse.")
+  SpreadsheetRowFilter.Action missingValues = SpreadsheetRowFilter.Action.REFUSE;
 }

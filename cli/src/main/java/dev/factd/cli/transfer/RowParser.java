@@ -41,7 +41,7 @@ final class RowParser {
     definitionColumns = renameColumns(Columns.DEFINITION);
   }
 
-  boolean isHeader(List<String> names) {
+  boolean hasRequiredColumns(List<String> names) {
     return hasColumn(names, keyColumn)
         && (hasColumn(names, valueColumn) || hasColumn(names, Columns.FUNCTION));
   }

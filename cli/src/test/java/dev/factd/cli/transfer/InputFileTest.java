@@ -33,6 +33,7 @@ class InputFileTest {
 
   @TempDir Path directory;
   private final InputOptions options = new InputOptions();
+  private final List<Long> skippedLineNumbers = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(
@@ -93,6 +94,67 @@ class InputFileTest {
   void rejectsCsvWithoutUsableHeader() {
     assertRejected(FileFormat.CSV, "a,1\nb,2\n", "found no header");
     assertRejected(FileFormat.CSV, "key,value,Value\na,1,2\n", "the column 'value' twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,1\nb,2\nkey,value\nr,3\n",
+        "title\na;f\nkey;function;parameters\nr;f\n",
+        "\na,1\nkey,value\nr,3\n"
+      })
+  void refusesRecordsAboveTheHeaderUnlessTheHeaderLineIsGiven(String text) throws IOException {
+    assertRejected(FileFormat.CSV, text, "line 2: the line looks like a record", "--header-line 3");
+    options.headerLineNumber = 3;
+    assertThat(readRecords(FileFormat.CSV, text.getBytes(UTF_8)))
+        .map(ImportRecord::getKey)
+        .containsExactly("r");
+    assertThat(skippedLineNumbers).endsWith(2L);
+    options.headerLineNumber = 2;
+    assertRejected(FileFormat.CSV, text, "found no header on line 2");
+  }
+
+  @Test
+  void skipsAndReportsALongPreambleWithItsOwnTable() throws IOException {
+    String text =
+        "SERIES\n"
+            + "FX1,a label\n".repeat(36)
+            + "\nOBSERVATIONS\ndate,EUR,USD\n2020-01-02,1.45,1.30\n";
+    options.keyColumn = "date";
+    options.valueColumn = "EUR";
+    options.ignoreOtherColumns = true;
+    assertThat(readEvidence(FileFormat.CSV, text.getBytes(UTF_8)))
+        .containsExactly("2020-01-02=1.45");
+    assertThat(skippedLineNumbers).hasSize(38).endsWith(37L, 39L);
+    assertRejected(
+        FileFormat.CSV, "title\n".repeat(1_001) + text, "1000 title lines", "--header-line");
+  }
+
+  @Test
+  void optionsSettleTotalRowsAndMissingValues() throws IOException {
+    String text = "key,value\nprice/total,1\nb,\nc,#N/A\nkey,value\nGrand Total,1\n";
+    assertRejected(
+        FileFormat.CSV,
+        text,
+        "line 3: the value of 'b' is blank. Give --missing-values skip",
+        "line 4: the value of 'c' is #N/A",
+        "line 6: 'Grand Total' looks like a spreadsheet's total. Give --total-rows skip");
+    options.totalRows = SpreadsheetRowFilter.Action.SKIP;
+    options.missingValues = SpreadsheetRowFilter.Action.STORE;
+    assertThat(readEvidence(FileFormat.CSV, text.getBytes(UTF_8)))
+        .containsExactly("price/total=1", "b=", "c=#N/A");
+    assertThat(skippedLineNumbers).containsExactly(5L, 6L);
+    options.totalRows = SpreadsheetRowFilter.Action.STORE;
+    options.missingValues = SpreadsheetRowFilter.Action.SKIP;
+    assertThat(readEvidence(FileFormat.CSV, text.getBytes(UTF_8)))
+        .containsExactly("price/total=1", "Grand Total=1");
+    assertThat(skippedLineNumbers).containsExactly(3L, 4L, 5L);
+  }
+
+  @Test
+  void refusesARepeatedHeaderWithAnotherColumnOrder() {
+    assertRejected(
+        FileFormat.CSV, "key,value\na,1\nvalue,key\n2,b\n", "line 3: the header repeats");
   }
 
   @Test
@@ -236,7 +298,9 @@ class InputFileTest {
   private List<ImportRecord> readRecords(FileFormat format, byte[] bytes) throws IOException {
     InputFile file =
         new InputFile(Files.write(directory.resolve("input"), bytes), "input", format, options);
-    long recordCount = file.validate(_ -> {});
+    skippedLineNumbers.clear();
+    long recordCount =
+        file.validate(_ -> {}, (lineNumber, _) -> skippedLineNumbers.add(lineNumber));
     List<ImportRecord> records = new ArrayList<>();
     file.readRecords(records::add);
     assertThat(records).hasSize((int) recordCount);
