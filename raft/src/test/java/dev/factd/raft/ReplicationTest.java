@@ -5,6 +5,7 @@ import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -167,6 +168,8 @@ class ReplicationTest {
       cluster.waitForConvergence();
       long term = cluster.getLeaderTerm(0);
       cluster.getNode(0).node().transport.injectFaults(Set.of(2), 0);
+      // Node 1 no longer relays for node 0, but still receives the pre-votes of node 2.
+      cluster.getNode(1).node().transport.setPeerAddresses(Map.of());
       assertRemainsTrue(() -> cluster.getNode(2).group().getVotingTerm() == term);
       assertThat(cluster.findLeader()).isEqualTo(Optional.of(0));
     }

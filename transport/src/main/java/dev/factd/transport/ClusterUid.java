@@ -29,12 +29,20 @@ public final class ClusterUid {
     founderIds = Set.copyOf(nodeIds);
   }
 
+  /** Returns whether a node that reports {@code peerUid} may send messages to this one. */
+  boolean isAdmitted(int peerId, long peerUid) {
+    long expected = value;
+    return peerUid == 0
+        || peerUid == expected
+        || (expected == 0 && (founderIds.isEmpty() || founderIds.contains(peerId)));
+  }
+
   /** Call for every message, because the uid may have been learned since the handshake. */
   void verifyPeer(Hello hello) throws ProtocolException {
-    long expected = value;
-    if (hello.clusterUid() == 0 || hello.clusterUid() == expected) {
+    if (isAdmitted(hello.senderId(), hello.clusterUid())) {
       return;
     }
+    long expected = value;
     if (expected != 0) {
       throw new ProtocolException(
           String.format(
@@ -43,12 +51,10 @@ public final class ClusterUid {
               hello.clusterUid(),
               expected));
     }
-    if (!founderIds.isEmpty() && !founderIds.contains(hello.senderId())) {
-      throw new ProtocolException(
-          String.format(
-              Locale.ROOT,
-              "node %d belongs to an existing cluster, but is not in --nodes; to join it without another founding node, use --address",
-              hello.senderId()));
-    }
+    throw new ProtocolException(
+        String.format(
+            Locale.ROOT,
+            "node %d belongs to an existing cluster, but is not in --nodes; to join it without another founding node, use --address",
+            hello.senderId()));
   }
 }

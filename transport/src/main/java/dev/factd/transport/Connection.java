@@ -24,18 +24,20 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private final TransportConfig config;
   private final ClusterUid clusterUid;
+  private final long processId;
+  private final FrameReceiver receiver;
   private @Nullable Hello peerHello;
   private boolean isHelloSent;
 
   Connection(TransportContext transport) {
     this.config = transport.config();
     this.clusterUid = transport.clusterUid();
+    this.processId = transport.processId();
+    this.receiver = transport.receiver();
   }
 
   /** The peer is a node of this cluster, and its certificate matches {@code hello}. */
   abstract void onHello(Channel channel, Hello hello) throws IOException;
-
-  abstract void onFrame(int senderId, Frame frame) throws IOException;
 
   /** Reports why the connection is about to close. */
   abstract void onFailure(Channel channel, Throwable cause);
@@ -66,6 +68,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
             config.clusterId(),
             clusterUid.getValue(),
             config.nodeId(),
+            processId,
             lane,
             config.advertisedAddress());
     channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
@@ -84,7 +87,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       peerHello = hello;
     } else if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
       clusterUid.verifyPeer(peerHello);
-      onFrame(peerHello.senderId(), frame);
+      receiver.receiveFrame(peerHello, frame);
     }
   }
 

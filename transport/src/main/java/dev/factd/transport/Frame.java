@@ -10,6 +10,8 @@ record Frame(int channel, byte[] payload) {
   static final int CHANNEL_COUNT = 256;
   static final int HELLO_CHANNEL = 0;
   static final int HEARTBEAT_CHANNEL = 1;
+  static final int RELAY_CHANNEL = 2;
+  static final int PROBE_CHANNEL = 3;
 
   int getEncodedSize() {
     return HEADER_BYTES + payload.length;

@@ -7,9 +7,15 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 
-/** The first frame in each direction of a connection. */
+/** The first frame in each direction of a connection. {@code processId} is random for each run. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
-record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String advertisedAddress) {
+record Hello(
+    String clusterId,
+    long clusterUid,
+    int senderId,
+    long processId,
+    Lane lane,
+    String advertisedAddress) {
   /** Covers the framing and the messages of all channels. */
   static final int WIRE_FORMAT_VERSION = 2;
 
@@ -24,6 +30,7 @@ record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String 
     output.writeUTF(clusterId);
     output.writeLong(clusterUid);
     output.writeInt(senderId);
+    output.writeLong(processId);
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
     return bytes.toByteArray();
@@ -42,6 +49,7 @@ record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String 
     String clusterId = input.readUTF();
     long clusterUid = input.readLong();
     int senderId = input.readInt();
+    long processId = input.readLong();
     int laneIndex = input.readUnsignedByte();
     if (senderId < 0 || laneIndex >= Lane.values().length) {
       throw new ProtocolException("invalid node id " + senderId + " or lane " + laneIndex);
@@ -52,6 +60,7 @@ record Hello(String clusterId, long clusterUid, int senderId, Lane lane, String 
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
-    return new Hello(clusterId, clusterUid, senderId, Lane.values()[laneIndex], advertisedAddress);
+    return new Hello(
+        clusterId, clusterUid, senderId, processId, Lane.values()[laneIndex], advertisedAddress);
   }
 }

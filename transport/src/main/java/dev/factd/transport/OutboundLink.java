@@ -16,6 +16,7 @@ import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one lane to one peer connected. Its loop owns its state; any thread may call it. */
@@ -25,13 +26,19 @@ final class OutboundLink {
   private static final long MIN_BACKOFF_MILLIS = 5;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
+  /** A connection to the process {@code processId} that has completed its handshake. */
+  private record Session(SendQueue queue, long processId) {}
+
   private final TransportContext transport;
   private final Peer peer;
   private final Lane lane;
   private final EventLoop loop;
 
   /** Set from the end of the handshake until the connection closes. */
-  private volatile @Nullable SendQueue sendQueue;
+  private volatile @Nullable Session session;
+
+  /** A connection that the peer has opened. It carries the frames in place of {@code session}. */
+  private final AtomicReference<@Nullable Session> sharedSession = new AtomicReference<>();
 
   private @Nullable Channel channel;
   private @Nullable Future<?> reconnectTimer;
@@ -50,10 +57,32 @@ final class OutboundLink {
   }
 
   void sendFrame(Frame frame, long delayNanos) {
-    SendQueue queue = sendQueue;
-    if (queue != null) {
+    Session own = session;
+    if (own != null) {
+      Session shared = sharedSession.get();
+      SendQueue queue =
+          shared != null && shared.processId == own.processId ? shared.queue : own.queue;
       queue.addFrame(frame, delayNanos, lane == Lane.BARRIER);
     }
+  }
+
+  /** Sends on {@code inboundChannel}, which {@code processId} has opened, until it closes. */
+  void shareConnection(Channel inboundChannel, long processId) {
+    Session shared = createSession(inboundChannel, processId);
+    sharedSession.set(shared);
+    inboundChannel.closeFuture().addListener(_ -> sharedSession.compareAndSet(shared, null));
+  }
+
+  boolean isConnectedToOtherProcess(long processId) {
+    Session own = session;
+    return own != null && own.processId != processId;
+  }
+
+  private Session createSession(Channel connectedChannel, long processId) {
+    return new Session(
+        new SendQueue(
+            connectedChannel, lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get),
+        processId);
   }
 
   /** Ends the backoff, because the peer is known to be running. */
@@ -130,8 +159,8 @@ final class OutboundLink {
   }
 
   private void scheduleReconnect() {
-    if (sendQueue != null) {
-      sendQueue = null;
+    if (session != null) {
+      session = null;
       backoffMillis = 0;
       peer.onLaneDisconnected();
     }
@@ -157,16 +186,8 @@ final class OutboundLink {
         throw new ProtocolException(
             "the peer has node id " + hello.senderId() + ", expected " + peer.getNodeId());
       }
-      sendQueue =
-          new SendQueue(
-              connectedChannel,
-              lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get);
+      session = createSession(connectedChannel, hello.processId());
       peer.onLaneConnected();
-    }
-
-    @Override
-    void onFrame(int senderId, Frame frame) throws IOException {
-      throw new ProtocolException("unexpected frame on channel " + frame.channel());
     }
 
     @Override

@@ -1,8 +1,11 @@
 package dev.factd.transport;
 
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ final class PeerTable {
   private final Map<Integer, Integer> inboundConnectionCounts = new HashMap<>();
   private final Map<Integer, InetSocketAddress> configuredAddresses = new HashMap<>();
   private boolean isClosed;
+  private volatile Set<Integer> configuredIds = Set.of();
 
   PeerTable(TransportContext transport) {
     this.transport = transport;
@@ -25,8 +29,37 @@ final class PeerTable {
     return peers.get(nodeId);
   }
 
-  synchronized int getConfiguredCount() {
-    return configuredAddresses.size();
+  boolean isConnected(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && peer.isConnected();
+  }
+
+  /** Throws if another process than the sender of {@code hello} answers at its node's address. */
+  void verifyProcess(Hello hello) throws ProtocolException {
+    Peer peer = peers.get(hello.senderId());
+    if (peer != null && peer.getLink(hello.lane()).isConnectedToOtherProcess(hello.processId())) {
+      throw new ProtocolException(
+          "another process runs as node "
+              + hello.senderId()
+              + " at "
+              + peer.getAddress().getHostString()
+              + ":"
+              + peer.getAddress().getPort()
+              + "; stop one of the two");
+    }
+  }
+
+  boolean isConfigured(int nodeId) {
+    return configuredIds.contains(nodeId);
+  }
+
+  /** Returns the configured nodes to which all lanes are connected. */
+  List<Integer> listConnectedIds() {
+    return configuredIds.stream().filter(this::isConnected).toList();
+  }
+
+  int getConfiguredCount() {
+    return configuredIds.size();
   }
 
   synchronized void setAddresses(Map<Integer, String> addresses) {
@@ -34,6 +67,7 @@ final class PeerTable {
     addresses.forEach(
         (id, address) -> configuredAddresses.put(id, Addresses.parseAddress(address)));
     configuredAddresses.remove(transport.config().nodeId());
+    configuredIds = Set.copyOf(configuredAddresses.keySet());
     configuredAddresses.forEach(this::connectPeer);
     peers.keySet().forEach(this::removeIfUnused);
   }

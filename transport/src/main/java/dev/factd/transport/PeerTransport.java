@@ -13,35 +13,35 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One-way messages between the nodes of a cluster. A node connects to each peer once for each lane,
- * and sends only on the connections that it opened. Any thread may call any method.
+ * One-way messages between the nodes of a cluster. A node connects to each peer once for each lane.
+ * Both send on the connections that the node with the lower id has opened, so that a reply carries
+ * the TCP acknowledgement of its request. While a link is broken, a third node relays its messages.
+ * Any thread may call any method.
  */
 public final class PeerTransport implements Closeable {
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
-  /** Channels range from this to 255. Lower ones carry the handshake and heartbeats. */
-  public static final int FIRST_CHANNEL = 2;
+  /** Channels range from this to 255. Lower ones belong to the transport. */
+  public static final int FIRST_CHANNEL = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
 
   private final TransportContext context;
   private final PeerTable peers;
-  private final AtomicReferenceArray<MessageHandler> handlers =
-      new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
+  private final FrameRouter router;
   private volatile @Nullable Channel listeningChannel;
-  private volatile Set<Integer> droppedNodeIds = Set.of();
-  private volatile long delayNanos;
 
   /**
    * @param barrierLoop an NIO loop, which the caller shuts down after {@link #close}
@@ -51,7 +51,9 @@ public final class PeerTransport implements Closeable {
     context =
         new TransportContext(
             config,
+            new SecureRandom().nextLong(),
             new ClusterUid(),
+            this::receiveFrame,
             barrierLoop,
             new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
@@ -60,6 +62,11 @@ public final class PeerTransport implements Closeable {
             new AtomicLong(),
             new FailureLog());
     peers = new PeerTable(context);
+    router = new FrameRouter(context, peers);
+    var _ =
+        context
+            .ioLoops()
+            .scheduleWithFixedDelay(router::tick, 0, RouteTable.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Starts to accept connections. Blocks until the port is bound. */
@@ -75,7 +82,7 @@ public final class PeerTransport implements Closeable {
                   @Override
                   protected void initChannel(Channel channel) {
                     context.openChannels().add(channel);
-                    new InboundConnection(context, peers, handlers)
+                    new InboundConnection(context, peers)
                         .addToPipeline(channel, tls == null ? null : tls.serverContext());
                   }
                 })
@@ -115,7 +122,7 @@ public final class PeerTransport implements Closeable {
   /** Sets the receiver of a channel. Messages that arrive before that are dropped. */
   public void setHandler(int channel, MessageHandler handler) {
     checkChannel(channel);
-    handlers.set(channel, handler);
+    router.setHandler(channel, handler);
   }
 
   /** Adds a listener for later events. */
@@ -123,16 +130,15 @@ public final class PeerTransport implements Closeable {
     context.listeners().add(listener);
   }
 
-  /** Returns whether all lanes to another node are connected. */
+  /** Returns whether all lanes to another node, or to its relay, are connected. */
   public boolean isConnected(int nodeId) {
-    Peer peer = peers.getPeer(nodeId);
-    return peer != null && peer.isConnected();
+    return router.isRouteConnected(nodeId);
   }
 
   /**
    * Sends a message to another node without blocking. Messages on one lane to one peer stay in
-   * order while the connection lives. The message is dropped if the lane is disconnected or has 128
-   * MiB unsent. The caller must not modify {@code payload} afterwards.
+   * order while the connection and the route last. The message is dropped if the lane is
+   * disconnected or has 128 MiB unsent. The caller must not modify {@code payload} afterwards.
    */
   public void send(int nodeId, Lane lane, int channel, byte[] payload) {
     checkChannel(channel);
@@ -144,10 +150,7 @@ public final class PeerTransport implements Closeable {
           MAX_PAYLOAD_BYTES);
       return;
     }
-    Peer peer = peers.getPeer(nodeId);
-    if (peer != null && !droppedNodeIds.contains(nodeId)) {
-      peer.getLink(lane).sendFrame(new Frame(channel, payload), delayNanos);
-    }
+    router.sendFrame(nodeId, lane, new Frame(channel, payload));
   }
 
   /** Sets the least time between two writes to a connection. The barrier lane is exempt. */
@@ -155,10 +158,12 @@ public final class PeerTransport implements Closeable {
     context.flushIntervalNanos().set(intervalNanos);
   }
 
-  /** Drops later messages to {@code droppedNodeIds}, and delays all others. Connections stay up. */
+  /**
+   * Drops later frames on the links to {@code droppedNodeIds}, and delays all others. Connections
+   * stay up.
+   */
   public void injectFaults(Set<Integer> droppedNodeIds, long delayNanos) {
-    this.droppedNodeIds = Set.copyOf(droppedNodeIds);
-    this.delayNanos = delayNanos;
+    router.injectFaults(droppedNodeIds, delayNanos);
   }
 
   /** Closes all sockets and waits for that. Must not be called from an event loop. */
@@ -171,6 +176,10 @@ public final class PeerTransport implements Closeable {
     peers.close();
     context.openChannels().close().awaitUninterruptibly();
     context.ioLoops().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void receiveFrame(Hello hello, Frame frame) throws ProtocolException {
+    router.receiveFrame(hello, frame);
   }
 
   private static void checkChannel(int channel) {

@@ -9,7 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What all connections of one transport share. Every component is thread-safe. */
 record TransportContext(
     TransportConfig config,
+    long processId,
     ClusterUid clusterUid,
+    FrameReceiver receiver,
     EventLoop barrierLoop,
     EventLoopGroup ioLoops,
     ChannelGroup openChannels,

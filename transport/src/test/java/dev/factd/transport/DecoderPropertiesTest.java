@@ -20,7 +20,7 @@ import net.jqwik.api.constraints.StringLength;
 
 @PropertyDefaults(tries = 500)
 final class DecoderPropertiesTest {
-  private static final Hello HELLO = new Hello("factd", 0, 3, Lane.CONTROL, "node-3:7100");
+  private static final Hello HELLO = new Hello("factd", 0, 3, 0, Lane.CONTROL, "node-3:7100");
 
   @Property(seed = "1")
   void framesSurviveAnyFragmentation(
@@ -60,7 +60,7 @@ final class DecoderPropertiesTest {
       @ForAll @IntRange int nodeId,
       @ForAll Lane lane)
       throws IOException {
-    Hello hello = new Hello(clusterId, 0, nodeId, lane, "[::1]:65535");
+    Hello hello = new Hello(clusterId, 0, nodeId, 0, lane, "[::1]:65535");
     assertThat(Hello.decode(hello.encode())).isEqualTo(hello);
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -17,6 +19,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
@@ -177,7 +181,7 @@ final class PeerTransportTest {
     TestNode node = new TestNode(0);
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       ByteBuffer frames = ByteBuffer.allocate(256);
-      byte[] hello = new Hello("other", 0, 1, Lane.BULK, formatAddress(reservePort())).encode();
+      byte[] hello = new Hello("other", 0, 1, 0, Lane.BULK, formatAddress(reservePort())).encode();
       frames.putInt(hello.length).put((byte) Frame.HELLO_CHANNEL).put(hello);
       frames.putInt(0).put((byte) CHANNEL);
       socket.getOutputStream().write(frames.array(), 0, frames.position());
@@ -191,8 +195,8 @@ final class PeerTransportTest {
   void founderAdmitsAnExistingClusterOnlyThroughAnotherFounder() throws Exception {
     ClusterUid uid = new ClusterUid();
     uid.setFounderIds(Set.of(0, 1));
-    Hello founder = new Hello("test", 7, 1, Lane.BULK, "node:1");
-    Hello joinedNode = new Hello("test", 7, 3, Lane.BULK, "node:1");
+    Hello founder = new Hello("test", 7, 1, 0, Lane.BULK, "node:1");
+    Hello joinedNode = new Hello("test", 7, 3, 0, Lane.BULK, "node:1");
 
     uid.verifyPeer(founder);
     assertThatThrownBy(() -> uid.verifyPeer(joinedNode)).hasMessageContaining("--address");
@@ -212,7 +216,7 @@ final class PeerTransportTest {
       for (int index = 0; index < Lane.values().length; index++) {
         Socket socket = listener.accept();
         sockets.add(socket);
-        byte[] hello = new Hello("test", 0, 1, readHello(socket).lane(), address).encode();
+        byte[] hello = new Hello("test", 0, 1, 0, readHello(socket).lane(), address).encode();
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeInt(hello.length);
         output.writeByte(Frame.HELLO_CHANNEL);
@@ -272,10 +276,96 @@ final class PeerTransportTest {
     assertThat(receiver.messages.take().payload().get()).isEqualTo((byte) 3);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void relaysMessagesWhileALinkDropsThem(Lane lane) throws Exception {
+    startConnectedNodes(3);
+    TestNode sender = nodes.get(0);
+    TestNode receiver = nodes.get(1);
+    sender.transport.injectFaults(Set.of(1), 0);
+
+    await()
+        .until(
+            () -> {
+              sender.transport.send(1, lane, CHANNEL, new byte[] {7});
+              return !receiver.messages.isEmpty();
+            });
+
+    assertThat(receiver.messages.take())
+        .isEqualTo(new Message(0, ByteBuffer.wrap(new byte[] {7}), lane == Lane.BARRIER));
+    assertThat(nodes.get(2).messages).isEmpty();
+  }
+
+  @Test
+  void relaysTheLargestPayloadToAPeerThatWasNeverConnected() throws Exception {
+    Map<Integer, String> addresses = startConnectedNodes(3);
+    PeerTransport sender = nodes.get(0).transport;
+    addresses.put(1, formatAddress(reservePort()));
+    sender.setPeerAddresses(addresses);
+
+    await().until(() -> sender.isConnected(1));
+    sender.send(1, Lane.BULK, CHANNEL, new byte[PeerTransport.MAX_PAYLOAD_BYTES]);
+
+    assertThat(nodes.get(1).messages.take().payload().remaining())
+        .isEqualTo(PeerTransport.MAX_PAYLOAD_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 7, true", "2, 8, false", "9, 7, false"})
+  void deliversARelayedFrameOnlyFromAMemberAndWithTheClusterUid(
+      int relayId, long originClusterUid, boolean isDelivered) throws Exception {
+    TestNode node = new TestNode(0);
+    String address = formatAddress(reservePort());
+    node.transport.getClusterUid().learnValue(7);
+    node.transport.setPeerAddresses(Map.of(1, address, 2, address));
+    Frame relayed = new Envelope(1, originClusterUid, 0, CHANNEL).wrapPayload(new byte[0]);
+    try (Socket socket = new Socket(LOOPBACK, node.port)) {
+      writeFrames(
+          socket,
+          new Hello("test", 0, relayId, 0, Lane.BULK, address),
+          relayed,
+          new Frame(CHANNEL, new byte[0]));
+
+      assertThat(node.messages.take().senderId()).isEqualTo(isDelivered ? 1 : relayId);
+    }
+  }
+
+  @Test
+  void refusesASecondProcessWithTheIdOfAConnectedNode() throws Exception {
+    TestNode node = new TestNode(1);
+    TestNode original = new TestNode(0);
+    node.connectTo(original);
+    try (Socket socket = new Socket(LOOPBACK, node.port)) {
+      Hello hello = new Hello("test", 0, 0, 0, Lane.BULK, formatAddress(original.port));
+      writeFrames(socket, hello, new Frame(CHANNEL, new byte[0]));
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(node.messages).isEmpty();
+    node.transport.send(0, Lane.BULK, CHANNEL, new byte[0]);
+    assertThat(original.messages.take().senderId()).isEqualTo(1);
+  }
+
   @Test
   void namesThePortThatIsInUse() throws Exception {
     int port = new TestNode(0).port;
     assertThatThrownBy(() -> new TestNode(1, port)).hasMessageContaining(":" + port);
+  }
+
+  /** Starts nodes that know each other, and returns their addresses. */
+  private Map<Integer, String> startConnectedNodes(int nodeCount) throws IOException {
+    Map<Integer, String> addresses = new HashMap<>();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      addresses.put(nodeId, formatAddress(new TestNode(nodeId).port));
+    }
+    nodes.forEach(node -> node.transport.setPeerAddresses(addresses));
+    return addresses;
+  }
+
+  private static void writeFrames(Socket socket, Hello hello, Frame... frames) throws IOException {
+    ByteBuf output = new Frame(Frame.HELLO_CHANNEL, hello.encode()).writeTo(Unpooled.buffer());
+    List.of(frames).forEach(frame -> frame.writeTo(output));
+    output.readBytes(socket.getOutputStream(), output.readableBytes());
   }
 
   private static Hello readHello(Socket socket) throws IOException {

@@ -1,0 +1,143 @@
+package dev.factd.transport;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends frames on the routes of a {@link RouteTable}, forwards those of other nodes, and delivers
+ * those for this node. A frame passes at most one relay. Thread-safe.
+ */
+final class FrameRouter implements RouteTable.Links {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameRouter.class);
+  private static final int PROBE_BYTES = 1 + Long.BYTES;
+
+  private final int nodeId;
+  private final ClusterUid clusterUid;
+  private final PeerTable peers;
+  private final RouteTable routes = new RouteTable(this);
+  private final AtomicReferenceArray<MessageHandler> handlers =
+      new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
+  private volatile Set<Integer> droppedNodeIds = Set.of();
+  private volatile long delayNanos;
+
+  FrameRouter(TransportContext transport, PeerTable peers) {
+    this.nodeId = transport.config().nodeId();
+    this.clusterUid = transport.clusterUid();
+    this.peers = peers;
+  }
+
+  void setHandler(int channel, MessageHandler handler) {
+    handlers.set(channel, handler);
+  }
+
+  void injectFaults(Set<Integer> droppedNodeIds, long delayNanos) {
+    this.droppedNodeIds = Set.copyOf(droppedNodeIds);
+    this.delayNanos = delayNanos;
+  }
+
+  void tick() {
+    routes.tick();
+  }
+
+  /** Counts as a use of the route, because the caller may send nothing until it is connected. */
+  boolean isRouteConnected(int targetId) {
+    return peers.getPeer(targetId) != null && peers.isConnected(routes.selectNextHop(targetId));
+  }
+
+  void sendFrame(int targetId, Lane lane, Frame frame) {
+    if (peers.getPeer(targetId) != null) {
+      sendThrough(routes.selectNextHop(targetId), targetId, lane, frame);
+    }
+  }
+
+  private void sendThrough(int nextHopId, int targetId, Lane lane, Frame frame) {
+    sendOnLink(
+        nextHopId,
+        lane,
+        nextHopId == targetId
+            ? frame
+            : new Envelope(nodeId, clusterUid.getValue(), targetId, frame.channel())
+                .wrapPayload(frame.payload()));
+  }
+
+  private void sendOnLink(int peerId, Lane lane, Frame frame) {
+    Peer peer = peers.getPeer(peerId);
+    if (peer != null && !droppedNodeIds.contains(peerId)) {
+      peer.getLink(lane).sendFrame(frame, delayNanos);
+    }
+  }
+
+  /** Handles a frame from the connection that began with {@code hello}. */
+  void receiveFrame(Hello hello, Frame frame) throws ProtocolException {
+    peers.verifyProcess(hello);
+    int senderId = hello.senderId();
+    routes.recordDirectMessage(senderId);
+    if (frame.channel() != Frame.RELAY_CHANNEL) {
+      deliverFrame(senderId, senderId, frame);
+      return;
+    }
+    Envelope envelope = Envelope.decode(frame);
+    // A removed node may still have a valid certificate, and must not name a member as the origin.
+    if (!peers.isConfigured(senderId) || !peers.isConfigured(envelope.originId())) {
+      return;
+    }
+    if (envelope.targetId() != nodeId) {
+      if (envelope.originId() == senderId) {
+        sendOnLink(envelope.targetId(), hello.lane(), frame);
+      }
+    } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())) {
+      deliverFrame(envelope.originId(), senderId, envelope.unwrapFrame(frame));
+    }
+  }
+
+  private void deliverFrame(int originId, int previousHopId, Frame frame) throws ProtocolException {
+    if (frame.channel() == Frame.PROBE_CHANNEL) {
+      routes.receiveProbe(originId, previousHopId, decodeProbe(frame.payload()));
+      return;
+    }
+    MessageHandler handler = handlers.get(frame.channel());
+    if (handler != null) {
+      handler.onMessage(originId, frame.payload());
+    }
+  }
+
+  private static RouteTable.Probe decodeProbe(byte[] payload) throws ProtocolException {
+    if (payload.length != PROBE_BYTES) {
+      throw new ProtocolException(
+          "a probe has " + payload.length + " bytes, expected " + PROBE_BYTES);
+    }
+    ByteBuffer input = ByteBuffer.wrap(payload);
+    return new RouteTable.Probe(input.get() != 0, input.getLong());
+  }
+
+  /** A link on which one lane is disconnected carries no probe, and so counts as broken. */
+  @Override
+  public void sendProbe(int nextHopId, int targetId, RouteTable.Probe probe) {
+    if (peers.isConnected(nextHopId)) {
+      ByteBuffer output = ByteBuffer.allocate(PROBE_BYTES);
+      output.put((byte) (probe.isReply() ? 1 : 0)).putLong(probe.tick());
+      sendThrough(
+          nextHopId, targetId, Lane.CONTROL, new Frame(Frame.PROBE_CHANNEL, output.array()));
+    }
+  }
+
+  @Override
+  public List<Integer> listRelayIds() {
+    return peers.listConnectedIds();
+  }
+
+  @Override
+  public void onRouteChange(int targetId, int nextHopId) {
+    if (nextHopId == targetId) {
+      LOG.info("Messages to node {} use the direct link again", targetId);
+    } else {
+      LOG.warn(
+          "The link to node {} does not answer; relaying through node {}", targetId, nextHopId);
+    }
+  }
+}

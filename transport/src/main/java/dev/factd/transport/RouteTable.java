@@ -1,0 +1,185 @@
+package dev.factd.transport;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Selects the next hop for each peer: the peer itself, or a relay while the direct link is broken.
+ *
+ * <p>A link with traffic in both directions costs no probe. When a peer stays silent although
+ * messages go to it, this node probes it directly and through other nodes, and uses a relay that
+ * answers while the direct link does not. A relayed probe makes its target probe too, which finds a
+ * link that is broken in one direction.
+ *
+ * <p>It performs no I/O and reads no clock, so the simulation runs it too. Thread-safe.
+ */
+public final class RouteTable {
+  public static final long TICK_MILLIS = 100;
+
+  /** Probing starts after this many ticks with a message to the peer and none from it. */
+  private static final int MAX_UNANSWERED_TICKS = 2;
+
+  /** Probing continues for this long after the last reason for it. */
+  private static final int PROBING_TICKS = 10;
+
+  /** A path is replaced by one that has answered a probe this many ticks newer. */
+  private static final int MIN_LEAD_TICKS = 2;
+
+  /** The direct link is used again after it has kept up with the relay for this long. */
+  private static final int RECOVERY_TICKS = 10;
+
+  private static final int RELAYS_PER_PROBE = 2;
+
+  /** A reply repeats the {@code tick} of its request, and returns on the same path. */
+  public record Probe(boolean isReply, long tick) {}
+
+  /** The direct links of one node. */
+  public interface Links {
+    /** {@code nextHopId} is {@code targetId}, or a node that forwards {@code probe} to it. */
+    void sendProbe(int nextHopId, int targetId, Probe probe);
+
+    /** Returns the other nodes that may forward messages. */
+    List<Integer> listRelayIds();
+
+    default void onRouteChange(int targetId, int nextHopId) {}
+  }
+
+  private final Links links;
+  private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+  private long currentTick;
+
+  public RouteTable(Links links) {
+    this.links = links;
+  }
+
+  /** Returns the node that gets a message for {@code targetId}, and records the route's use. */
+  public int selectNextHop(int targetId) {
+    Route route = getRoute(targetId);
+    route.hasSent = true;
+    return route.nextHopId;
+  }
+
+  /** Call for each message that arrives on the direct link from {@code senderId}. */
+  public void recordDirectMessage(int senderId) {
+    getRoute(senderId).hasReceived = true;
+  }
+
+  /** Handles a probe from {@code originId}, which {@code previousHopId} has sent or forwarded. */
+  public synchronized void receiveProbe(int originId, int previousHopId, Probe probe) {
+    Route route = getRoute(originId);
+    if (probe.isReply()) {
+      route.answeredTicks.merge(previousHopId, probe.tick(), Math::max);
+    } else {
+      links.sendProbe(previousHopId, originId, new Probe(true, probe.tick()));
+      route.hasReceivedRelayedProbe |= previousHopId != originId;
+    }
+  }
+
+  /** Call every {@link #TICK_MILLIS}. */
+  public synchronized void tick() {
+    currentTick++;
+    routes.values().forEach(Route::tick);
+  }
+
+  private Route getRoute(int targetId) {
+    Route route = routes.get(targetId);
+    return route != null ? route : routes.computeIfAbsent(targetId, Route::new);
+  }
+
+  private final class Route {
+    final int targetId;
+    // By next hop, the newest probe that was answered.
+    final Map<Integer, Long> answeredTicks = new HashMap<>();
+    volatile int nextHopId;
+    // These three are cleared by each tick.
+    volatile boolean hasSent;
+    volatile boolean hasReceived;
+    boolean hasReceivedRelayedProbe;
+    int unansweredTickCount;
+    int remainingProbingTicks;
+    long firstProbeTick;
+    // The last tick at which the direct link lagged behind the relay.
+    long lastLagTick;
+
+    Route(int targetId) {
+      this.targetId = targetId;
+      this.nextHopId = targetId;
+    }
+
+    void tick() {
+      if (remainingProbingTicks > 0) {
+        evaluateReplies();
+      }
+      unansweredTickCount = hasReceived ? 0 : unansweredTickCount + (hasSent ? 1 : 0);
+      if (hasReceivedRelayedProbe
+          || (hasSent && (isRelayed() || unansweredTickCount >= MAX_UNANSWERED_TICKS))) {
+        if (remainingProbingTicks == 0) {
+          firstProbeTick = currentTick;
+        }
+        remainingProbingTicks = PROBING_TICKS;
+      }
+      hasSent = false;
+      hasReceived = false;
+      hasReceivedRelayedProbe = false;
+      if (remainingProbingTicks > 0) {
+        sendProbes();
+      }
+    }
+
+    private void evaluateReplies() {
+      answeredTicks.values().removeIf(tick -> tick < firstProbeTick);
+      answeredTicks.forEach(
+          (hopId, tick) -> {
+            if (tick - getAnsweredTick(nextHopId) >= MIN_LEAD_TICKS) {
+              setNextHop(hopId);
+            }
+          });
+      if (getAnsweredTick(nextHopId) - getAnsweredTick(targetId) >= MIN_LEAD_TICKS) {
+        lastLagTick = currentTick;
+      }
+      // Routing is direct also if no path answers, because the target itself has then failed.
+      if (--remainingProbingTicks == 0
+          || currentTick - lastLagTick >= RECOVERY_TICKS
+          || currentTick - getAnsweredTick(nextHopId) > PROBING_TICKS) {
+        setNextHop(targetId);
+      }
+      if (!isRelayed() && answeredTicks.containsKey(targetId)) {
+        remainingProbingTicks = 0;
+      }
+    }
+
+    private void sendProbes() {
+      Probe probe = new Probe(false, currentTick);
+      links.sendProbe(targetId, targetId, probe);
+      if (currentTick == firstProbeTick) {
+        return;
+      }
+      if (isRelayed()) {
+        links.sendProbe(nextHopId, targetId, probe);
+      }
+      List<Integer> relayIds =
+          links.listRelayIds().stream().filter(id -> id != targetId && id != nextHopId).toList();
+      for (int count = 0; count < Math.min(RELAYS_PER_PROBE, relayIds.size()); count++) {
+        int index = (int) ((currentTick * RELAYS_PER_PROBE + count + targetId) % relayIds.size());
+        links.sendProbe(relayIds.get(index), targetId, probe);
+      }
+    }
+
+    private long getAnsweredTick(int hopId) {
+      return answeredTicks.getOrDefault(hopId, firstProbeTick - 1);
+    }
+
+    private boolean isRelayed() {
+      return nextHopId != targetId;
+    }
+
+    private void setNextHop(int hopId) {
+      if (hopId != nextHopId) {
+        nextHopId = hopId;
+        links.onRouteChange(targetId, hopId);
+      }
+    }
+  }
+}
