@@ -28,7 +28,6 @@ import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -37,19 +36,35 @@ import java.util.function.Consumer;
  * completes within a bounded time, on an event loop, with a response or a {@link RequestException}.
  */
 public interface NodeApi {
-  CompletableFuture<WriteResponse> write(WriteRequest request);
+  int getNodeId();
+
+  default CompletableFuture<WriteResponse> write(WriteRequest request) {
+    return write(request, Cancellation.NONE);
+  }
+
+  CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation);
 
   CompletableFuture<GetResponse> getEvidence(GetRequest request);
 
-  CompletableFuture<DefineResponse> define(DefineRequest request);
+  default CompletableFuture<DefineResponse> define(DefineRequest request) {
+    return define(request, Cancellation.NONE);
+  }
+
+  CompletableFuture<DefineResponse> define(DefineRequest request, Cancellation cancellation);
 
   /**
-   * Gives {@code sink} exactly one result for each key, in one or more responses, from any thread.
-   * An invalid key or an overload gives a REFUSED result.
+   * Gives {@code sink} exactly one result for each key, in one or more responses. An invalid key,
+   * an overload or a cancellation gives a REFUSED result. With {@code is_consistent}, this is one
+   * attempt of {@code ConsistentLookup}.
    *
-   * @param executor reads the local replicas after the barrier; the connection's thread is best
+   * @param loop the calling thread, which also reads the replicas and calls {@code sink}. The node
+   *     keeps state for each distinct loop.
    */
-  void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink);
+  void lookup(
+      LookupRequest request,
+      EventLoop loop,
+      Cancellation cancellation,
+      Consumer<LookupResponse> sink);
 
   CompletableFuture<ExplainResponse> explain(ExplainRequest request);
 

@@ -55,6 +55,10 @@ public final class FactStore {
     return dictionary;
   }
 
+  public long getEvidenceRevision() {
+    return evidence.getRevision();
+  }
+
   public long getSweptRevision() {
     return sweptRevision;
   }

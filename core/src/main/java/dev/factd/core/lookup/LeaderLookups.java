@@ -1,68 +1,71 @@
 package dev.factd.core.lookup;
 
+import com.google.protobuf.ByteString;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ForwardedLookup;
+import dev.factd.core.wire.ForwardedResult;
+import dev.factd.core.wire.ForwardedResults;
 import dev.factd.core.wire.ReadSamples;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.FactStatus;
-import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the lookups that a replica could not answer VALID, and keeps those that wait. */
+/**
+ * Answers the lookups that a replica could not answer VALID, and keeps one waiter for each key and
+ * {@link ShardForwarder}. It also counts the reads of the shard's facts. Lives for one term, on the
+ * shard loop.
+ */
 public final class LeaderLookups {
-  private static final int MAX_REPLY_BYTES = 2 << 20;
+  /** Forwarders remove their own waiters. Only those of a failed node expire. */
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** One forwarded request, and its results that are not yet sent. */
-  private static final class Call {
-    final long id;
-    final ForwardedLookup request;
-    final Consumer<ShardReply.Builder> replier;
-    final long deadlineNanos;
-    final LookupResponse.Builder unsent = LookupResponse.newBuilder();
-    final Set<Waiter> waiters = new LinkedHashSet<>(0);
-    int unsentBytes;
-    boolean mayWait;
+  private record Request(long forwarderId, long sequence, Consumer<ShardReply.Builder> replier) {}
 
-    Call(long id, ForwardedLookup request, Consumer<ShardReply.Builder> replier, long now) {
-      this.id = id;
-      this.request = request;
-      this.replier = replier;
-      this.deadlineNanos = now + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
-      this.mayWait = request.getWaitMs() > 0;
+  private record Waiter(
+      Request request, ByteString key, boolean includesStaleValue, long waitEndNanos) {
+    boolean hasSameKeyAndForwarder(Waiter other) {
+      return request.forwarderId == other.request.forwarderId && key.equals(other.key);
     }
   }
 
-  private static final class Waiter {
-    final Call call;
-    final long id;
-    final byte[] key;
-    final long hash;
+  /** The unsent results for one forwarder. */
+  private static final class Reply {
+    final Consumer<ShardReply.Builder> replier;
+    final ForwardedResults.Builder results = ForwardedResults.newBuilder();
+    int byteCount;
 
-    Waiter(Call call, int index) {
-      this.call = call;
-      this.id = call.request.getIds(index);
-      this.key = call.request.getKeys(index).getBytes(StandardCharsets.UTF_8);
-      this.hash = KeyHash.of(KeyHash.FACT, key);
+    Reply(Request request) {
+      replier = request.replier;
+    }
+
+    void addResult(ForwardedResult result) {
+      if (byteCount > LookupCall.MAX_RESPONSE_BYTES) {
+        sendResults();
+      }
+      results.addResults(result);
+      byteCount += result.getSerializedSize();
+    }
+
+    void sendResults() {
+      replier.accept(ShardReply.newBuilder().setLookup(results));
+      results.clear();
+      byteCount = 0;
     }
   }
 
@@ -70,147 +73,147 @@ public final class LeaderLookups {
   private final FactStore store;
   private final RepairEngine engine;
   private final FrequencySketch readCounts = new FrequencySketch();
-  private final LongSet awaitedHashes = new LongOpenHashSet();
+  private final Long2ObjectMap<List<Waiter>> waitersByHash = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Reply> repliesByForwarder = new Long2ObjectLinkedOpenHashMap<>();
 
-  // These hold only what is unanswered, so the limits of the origins bound them.
-  private final Long2ObjectOpenHashMap<Set<Waiter>> waiters = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
-  private final TreeSet<Call> deadlines =
-      new TreeSet<>(
-          (first, second) ->
-              first.deadlineNanos != second.deadlineNanos
-                  ? Long.signum(first.deadlineNanos - second.deadlineNanos)
-                  : Long.compare(first.id, second.id));
+  // The facts for which the engine has a waiter. Invariant: each is a key of waitersByHash.
+  private final LongSet awaitedHashes = new LongOpenHashSet();
   private final LongList changedHashes = new LongArrayList();
-  private final List<Call> callsWithResults = new ArrayList<>();
+  private long expiryNanos;
 
   public LeaderLookups(EventLoop loop, FactStore store, RepairEngine engine) {
     this.loop = loop;
     this.store = store;
     this.engine = engine;
+    expiryNanos = loop.getNanoTime();
   }
 
   /** Call only after a barrier and a leadership check that started after the request arrived. */
   public void receiveLookup(
-      long callId, ForwardedLookup request, Consumer<ShardReply.Builder> replier) {
-    // The origin repeats an unanswered call. Each copy replaces the last.
-    Call earlierCopy = calls.get(callId);
-    if (earlierCopy != null) {
-      List.copyOf(earlierCopy.waiters).forEach(this::removeWaiter);
+      long sequence, ForwardedLookup lookup, Consumer<ShardReply.Builder> replier) {
+    Request request = new Request(lookup.getForwarderId(), sequence, replier);
+    // Even a reply without results tells the forwarder that the request is no longer in flight.
+    repliesByForwarder.put(request.forwarderId, new Reply(request));
+    readCounts.ensureCapacity(store.getTable().getSize());
+    long now = loop.getNanoTime();
+    for (int index = 0; index < lookup.getKeysCount(); index++) {
+      long waitEndNanos = now + TimeUnit.MILLISECONDS.toNanos(lookup.getWaitMs(index));
+      receiveKey(
+          new Waiter(
+              request,
+              lookup.getKeysBytes(index),
+              lookup.getIncludeStaleValue(index),
+              waitEndNanos),
+          now);
     }
-    Call call = new Call(callId, request, replier, loop.getNanoTime());
-    for (int index = 0; index < request.getKeysCount(); index++) {
-      Waiter waiter = new Waiter(call, index);
-      engine.applyDefinitionChange(waiter.hash);
-      readCounts.raiseCount(waiter.hash, 1);
-      if (!tryAnswer(waiter)) {
-        waiters.computeIfAbsent(waiter.hash, _ -> new LinkedHashSet<>(2)).add(waiter);
-        call.waiters.add(waiter);
-      }
-    }
-    if (!call.waiters.isEmpty()) {
-      calls.put(callId, call);
-      if (call.mayWait) {
-        deadlines.add(call);
-      }
-    }
-    sendResults();
+    sendReplies();
   }
 
-  private void answerWaiters(Set<Waiter> candidates) {
-    for (Waiter waiter : List.copyOf(candidates)) {
-      if (tryAnswer(waiter)) {
-        removeWaiter(waiter);
-      }
-    }
-  }
-
-  private void removeWaiter(Waiter waiter) {
-    Set<Waiter> waiting = waiters.get(waiter.hash);
-    waiting.remove(waiter);
-    if (waiting.isEmpty()) {
-      waiters.remove(waiter.hash);
-      if (awaitedHashes.remove(waiter.hash)) {
-        engine.removeWaiter(waiter.hash);
-      }
-    }
-    Call call = waiter.call;
-    call.waiters.remove(waiter);
-    if (call.waiters.isEmpty()) {
-      calls.remove(call.id);
-      deadlines.remove(call);
-    }
-  }
-
-  /** No answer is given while a write of the fact is pending: it may be visible elsewhere. */
-  private boolean tryAnswer(Waiter waiter) {
-    if (engine.isWritePending(waiter.hash)) {
-      return false;
-    }
-    Call call = waiter.call;
-    FactRecord record = store.find(waiter.hash, waiter.key);
-    LookupResult.Builder result = describeFact(record).setId(waiter.id);
-    if (record != null && result.getStatus() != FactStatus.FACT_STATUS_VALID) {
-      if (call.mayWait && engine.getBlockingSubscription().isEmpty()) {
-        if (awaitedHashes.add(waiter.hash)) {
-          engine.addWaiter(waiter.hash);
+  /** A forwarder's request for a key replaces its earlier ones, since it covers their lookups. */
+  private void receiveKey(Waiter waiter, long now) {
+    long hash = KeyHash.of(KeyHash.FACT, waiter.key.toByteArray());
+    List<Waiter> waiters = waitersByHash.computeIfAbsent(hash, _ -> new ArrayList<>(1));
+    for (int index = 0; index < waiters.size(); index++) {
+      if (waiters.get(index).hasSameKeyAndForwarder(waiter)) {
+        if (waiters.get(index).request.sequence > waiter.request.sequence) {
+          return;
         }
-        return false;
-      }
-      if (call.request.getIncludeStaleValue() && record.isCommitted()) {
-        result.setStaleValue(record.getValue());
+        waiters.remove(index);
+        break;
       }
     }
-    if (call.unsent.getResultsCount() == 0) {
-      callsWithResults.add(call);
+    engine.applyDefinitionChange(hash);
+    readCounts.raiseCount(hash, 1);
+    if (!tryFinish(hash, waiter, now)) {
+      waiters.add(waiter);
     }
-    LookupResult answer = result.build();
-    call.unsent.addResults(answer);
-    call.unsentBytes += answer.getSerializedSize();
-    if (call.unsentBytes > MAX_REPLY_BYTES) {
-      sendResults();
+    removeIfUnused(hash, waiters);
+  }
+
+  private void removeIfUnused(long hash, List<Waiter> waiters) {
+    if (waiters.isEmpty()) {
+      waitersByHash.remove(hash);
+      endPriority(hash);
     }
-    return true;
+  }
+
+  private void endPriority(long hash) {
+    if (awaitedHashes.remove(hash)) {
+      engine.removeWaiter(hash);
+    }
   }
 
   /**
-   * Describes an applied record that is not pending, and gives it a task if it is stale. Send the
+   * Gives the waiter the fact's status, and returns whether that ends it. It gets no answer while a
+   * write of the fact is pending, because the write may be visible elsewhere.
+   */
+  private boolean tryFinish(long hash, Waiter waiter, long now) {
+    if (engine.isWritePending(hash)) {
+      return false;
+    }
+    long revision = store.getEvidenceRevision();
+    FactRecord record = store.find(hash, waiter.key.toByteArray());
+    LookupResult.Builder result = describeFact(record);
+    boolean isWaiting = false;
+    if (record != null && result.getStatus() == FactStatus.FACT_STATUS_VALID) {
+      LookupResults.addRevisions(result, record, revision);
+    } else if (record != null) {
+      isWaiting = waiter.waitEndNanos - now > 0 && engine.getBlockingSubscription().isEmpty();
+      if (isWaiting && awaitedHashes.add(hash)) {
+        engine.addWaiter(hash);
+      }
+      if (waiter.includesStaleValue && record.isCommitted()) {
+        result.setStaleValue(record.getValue());
+      }
+    }
+    repliesByForwarder
+        .computeIfAbsent(waiter.request.forwarderId, _ -> new Reply(waiter.request))
+        .addResult(
+            ForwardedResult.newBuilder()
+                .setKeyBytes(waiter.key)
+                .setSequence(waiter.request.sequence)
+                .setResult(result)
+                .setIsWaiting(isWaiting)
+                .build());
+    return !isWaiting;
+  }
+
+  /**
+   * Describes an applied record that is not pending, and gives it a repair if it is stale. Send the
    * result in the same task, unless the store then {@linkplain FactStore#lacksSweep lacks a sweep}.
    */
   public LookupResult.Builder describeFact(@Nullable FactRecord record) {
-    LookupResult.Builder result = LookupResult.newBuilder();
     if (record == null) {
-      return result.setStatus(FactStatus.FACT_STATUS_NOT_FOUND);
+      return LookupResult.newBuilder().setStatus(FactStatus.FACT_STATUS_NOT_FOUND);
     }
-    result.setVersion(record.getVersion());
     if (store.isCurrent(record)) {
-      return result.setStatus(FactStatus.FACT_STATUS_VALID).setValue(record.getValue());
+      return LookupResults.createValidResult(record);
     }
+    LookupResult.Builder result = LookupResult.newBuilder().setVersion(record.getVersion());
     String failure = engine.reportStaleRead(record);
     if (failure != null) {
       return result.setStatus(FactStatus.FACT_STATUS_FAILED).setMessage(failure);
     }
-    if (!engine.getBlockingSubscription().isEmpty()) {
+    String subscription = engine.getBlockingSubscription();
+    if (!subscription.isEmpty()) {
       result.setMessage(
-          "repairs have stopped: subscription "
-              + engine.getBlockingSubscription()
-              + " has filled the outbox");
+          "repairs have stopped: subscription " + subscription + " has filled the outbox");
     }
     return result.setStatus(FactStatus.FACT_STATUS_STALE);
   }
 
   public long countWaiters() {
-    return waiters.values().stream().mapToLong(Set::size).sum();
+    return waitersByHash.values().stream().mapToLong(List::size).sum();
   }
 
   /** Returns whether a lookup waits for the fact's repair or for its pending write. */
   public boolean hasWaiters(long hash) {
-    return waiters.containsKey(hash);
+    return waitersByHash.containsKey(hash);
   }
 
   /** Call when a write of the fact has applied, or the fact has failed. It calls nothing back. */
   public void onFactChange(long hash) {
-    if (waiters.containsKey(hash)) {
+    if (hasWaiters(hash)) {
       changedHashes.add(hash);
       if (changedHashes.size() == 1) {
         loop.executeUrgently(this::answerChangedFacts);
@@ -219,16 +222,24 @@ public final class LeaderLookups {
   }
 
   private void answerChangedFacts() {
+    long now = loop.getNanoTime();
     long[] hashes = changedHashes.toLongArray();
     changedHashes.clear();
     for (long hash : hashes) {
-      // If the fact is stale again, its next repair needs the priority.
-      if (awaitedHashes.remove(hash)) {
-        engine.removeWaiter(hash);
+      List<Waiter> waiters = waitersByHash.get(hash);
+      if (waiters != null) {
+        // If the fact is stale again, its next repair gets the priority.
+        endPriority(hash);
+        waiters.removeIf(waiter -> tryFinish(hash, waiter, now));
+        removeIfUnused(hash, waiters);
       }
-      answerWaiters(waiters.getOrDefault(hash, Set.of()));
     }
-    sendResults();
+    sendReplies();
+  }
+
+  private void sendReplies() {
+    repliesByForwarder.values().forEach(Reply::sendResults);
+    repliesByForwarder.clear();
   }
 
   /** Estimates the fact's recent lookups on all nodes, from 0 to 127. */
@@ -243,38 +254,31 @@ public final class LeaderLookups {
     }
   }
 
-  private void sendResults() {
-    for (Call call : callsWithResults) {
-      call.replier.accept(ShardReply.newBuilder().setLookup(call.unsent));
-      call.unsent.clear();
-      call.unsentBytes = 0;
-    }
-    callsWithResults.clear();
-  }
-
   public void tick(long now) {
-    while (!deadlines.isEmpty()
-        && (now - deadlines.first().deadlineNanos >= 0
-            || !engine.getBlockingSubscription().isEmpty())) {
-      Call call = deadlines.removeFirst();
-      call.mayWait = false;
-      answerWaiters(call.waiters);
+    if (!engine.getBlockingSubscription().isEmpty()) {
+      awaitedHashes.forEach(this::onFactChange);
+    } else if (now - expiryNanos >= EXPIRY_INTERVAL_NANOS) {
+      expiryNanos = now;
+      waitersByHash.forEach(
+          (hash, waiters) -> {
+            if (waiters.stream().allMatch(waiter -> now - waiter.waitEndNanos >= 0)) {
+              onFactChange(hash);
+            }
+          });
     }
-    sendResults();
   }
 
-  /** The origins restart their requests at the next leader. */
+  /** The forwarders repeat their requests at the next leader. */
   public void stop() {
-    changedHashes.clear();
-    calls
-        .values()
-        .forEach(
-            call ->
-                call.replier.accept(
-                    ShardReply.newBuilder()
-                        .setError(
-                            ErrorDetail.newBuilder()
-                                .setCode(ErrorCode.ERROR_CODE_UNAVAILABLE)
-                                .setMessage("the shard has no reachable leader"))));
+    ErrorDetail error = ErrorDetail.newBuilder().setCode(ErrorCode.ERROR_CODE_UNAVAILABLE).build();
+    LongSet forwarderIds = new LongOpenHashSet();
+    for (List<Waiter> waiters : waitersByHash.values()) {
+      for (Waiter waiter : waiters) {
+        if (forwarderIds.add(waiter.request.forwarderId)) {
+          waiter.request.replier.accept(ShardReply.newBuilder().setError(error));
+        }
+      }
+    }
+    waitersByHash.clear();
   }
 }

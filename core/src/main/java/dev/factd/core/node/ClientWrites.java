@@ -1,6 +1,9 @@
 package dev.factd.core.node;
 
+import dev.factd.core.admission.RequestQueue;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Requests;
 import dev.factd.core.wire.CollisionQuery;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Change;
@@ -18,7 +21,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Appends validated client requests to the root log. Thread-safe. */
 final class ClientWrites {
+  // A write costs the node loops about as much as 16 of its changes do.
+  private static final int WRITE_COST = 16;
+  private static final int WINDOW_COST = 2048 * WRITE_COST;
+
   private final Member member;
+  private final RequestQueue queue;
   private final ClusterCalls calls;
   private final DefinitionLimits definitionLimits;
   // Identify the writes that come without an id, which this node may have to send again.
@@ -31,20 +39,21 @@ final class ClientWrites {
     this.calls = calls;
     this.definitionLimits = definitionLimits;
     this.clientId = clientId;
+    this.queue = new RequestQueue("writes", WINDOW_COST, member.loop, this::createRequestId);
   }
 
   /**
    * The root group does not know first definitions, so the shards check the hashes of redefined
    * keys: before the write, to refuse it, and after it, to detect a concurrent define.
    */
-  CompletableFuture<WriteResponse> submitWrite(WriteRequest request) {
+  CompletableFuture<WriteResponse> submitWrite(WriteRequest request, Cancellation cancellation) {
     List<Definition> definitions =
         request.getChangesList().stream()
             .filter(Change::hasRedefineFact)
             .map(Change::getRedefineFact)
             .toList();
     if (definitions.isEmpty()) {
-      return appendWrite(request);
+      return queueWrite(request, cancellation);
     }
     List<String> redefinedKeys = definitions.stream().map(Definition::getKey).toList();
     return definitionLimits
@@ -53,7 +62,7 @@ final class ClientWrites {
         .thenCompose(
             collisions ->
                 collisions.isEmpty()
-                    ? appendWrite(request)
+                    ? queueWrite(request, cancellation)
                         .thenCompose(response -> confirmRedefinitions(redefinedKeys, response))
                     : CompletableFuture.completedFuture(
                         createRefusal(request, collisions.getFirst())));
@@ -103,7 +112,8 @@ final class ClientWrites {
 
   /** Returns the revision of an empty write, which exceeds that of every acknowledged one. */
   CompletableFuture<Long> createRequestId() {
-    return appendWrite(WriteRequest.newBuilder().setMaxHoldMs(0).build())
+    return CompletableFuture.completedFuture(WriteRequest.newBuilder().setMaxHoldMs(0).build())
+        .thenComposeAsync(request -> appendWrite(request, Cancellation.NONE), member.loop)
         .thenApply(WriteResponse::getRevision);
   }
 
@@ -116,9 +126,19 @@ final class ClientWrites {
         });
   }
 
-  private CompletableFuture<WriteResponse> appendWrite(WriteRequest request) {
+  private CompletableFuture<WriteResponse> queueWrite(
+      WriteRequest request, Cancellation cancellation) {
+    return queue.submitRequest(
+        WRITE_COST + request.getChangesCount(),
+        cancellation,
+        () -> appendWrite(request, cancellation));
+  }
+
+  /** Runs on the node loop. */
+  private CompletableFuture<WriteResponse> appendWrite(
+      WriteRequest request, Cancellation cancellation) {
     CompletableFuture<WriteResponse> future = new CompletableFuture<>();
-    member.loop.execute(() -> member.root.submitWrite(withId(request), future));
+    member.root.submitWrite(withId(request), cancellation, future);
     return future;
   }
 

@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.shard.ConsumerSession;
 import dev.factd.core.shard.ShardLeader;

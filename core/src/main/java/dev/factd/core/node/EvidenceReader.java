@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.Requests;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;

@@ -6,6 +6,8 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.lookup.LookupHost;
+import dev.factd.core.lookup.LookupService;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
@@ -40,6 +42,7 @@ final class Member implements ShardHost, RootListener {
   final LeaderDirectory directory;
   final RootReplica root;
   final ShardCalls calls;
+  final LookupService lookups;
   final LayoutController controller;
   final MembershipCalls membershipCalls;
   final MessageRouter router;
@@ -77,6 +80,18 @@ final class Member implements ShardHost, RootListener {
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
+    this.lookups =
+        new LookupService(
+            new LookupHost(
+                config.nodeId(),
+                getEvidence(),
+                getBarrier(),
+                directory,
+                this::getShardCount,
+                this::getLocalStore,
+                this::sendToLeader),
+            loop,
+            random.nextLong());
     this.membershipCalls =
         new MembershipCalls(
             loop, this::getLayout, message -> sendToLeader(LeaderDirectory.ROOT_GROUP, message));

@@ -62,7 +62,7 @@ final class MessageRouter {
               leader -> leader.getLookups().receiveSamples(message.getReadSamples()));
         }
       }
-      case SHARD_REPLY -> loop.execute(() -> member.calls.receiveReply(message.getShardReply()));
+      case SHARD_REPLY -> receiveReply(message.getShardReply());
       case SHARD_REQUEST -> receiveRequest(senderId, message.getShardRequest());
       case SHARD_MESSAGE -> {
         ShardReplica replica = member.shards.getReplica(message.getShardMessage().getTargetShard());
@@ -77,13 +77,26 @@ final class MessageRouter {
     }
   }
 
+  private void receiveReply(ShardReply reply) {
+    if (reply.getForwarderId() != 0) {
+      member.lookups.receiveReply(reply);
+    } else {
+      loop.execute(() -> member.calls.receiveReply(reply));
+    }
+  }
+
   private void receiveRequest(int senderId, ShardRequest request) {
     Consumer<ShardReply.Builder> replier =
         reply ->
             sendMessage(
                 senderId,
                 PeerMessage.newBuilder()
-                    .setShardReply(reply.setCallId(request.getCallId()).setTerm(request.getTerm()))
+                    .setShardReply(
+                        reply
+                            .setCallId(request.getCallId())
+                            .setShard(request.getShard())
+                            .setForwarderId(request.getLookup().getForwarderId())
+                            .setTerm(request.getTerm()))
                     .build());
     Consumer<RequestException> refuser =
         error -> replier.accept(ShardReply.newBuilder().setError(error.getDetail()));

@@ -2,10 +2,15 @@ package dev.factd.core.node;
 
 import com.google.protobuf.Message;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.admission.Admission;
+import dev.factd.core.admission.RequestQueue;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.PeerMessage;
@@ -42,7 +47,6 @@ import dev.factd.protocol.WriteResponse;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -51,8 +55,12 @@ public final class Node implements NodeApi {
   // Counted for each request beside its encoded size.
   private static final long REQUEST_OVERHEAD_BYTES = 1024;
 
+  // The definitions that may be on their way to the shards. A request adds the cost of a few more.
+  private static final int DEFINITION_WINDOW_COUNT = 32_768;
+  private static final int DEFINE_OVERHEAD_COUNT = 32;
+
   private final Member member;
-  private final LookupHandler lookups;
+  private final RequestQueue defineQueue;
   private final ClusterCalls calls;
   private final DefinitionLimits definitionLimits;
   private final ClientWrites writes;
@@ -69,7 +77,7 @@ public final class Node implements NodeApi {
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
     this.subscriptions = new SubscriptionCalls(member, writes);
     this.statusReader = new StatusReader(member);
-    this.lookups = new LookupHandler(member, member.loop, member.calls);
+    this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
 
   /** Opens the replicas in the background. Call it once, before any other method. */
@@ -127,12 +135,17 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+  public int getNodeId() {
+    return member.getConfig().nodeId();
+  }
+
+  @Override
+  public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
     return admit(
         request,
         () -> {
           Requests.checkWrite(request);
-          return writes.submitWrite(request);
+          return writes.submitWrite(request, cancellation);
         });
   }
 
@@ -160,7 +173,8 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<DefineResponse> define(DefineRequest request) {
+  public CompletableFuture<DefineResponse> define(
+      DefineRequest request, Cancellation cancellation) {
     return admit(
         request,
         () -> {
@@ -169,7 +183,12 @@ public final class Node implements NodeApi {
           definitionLimits.checkBacklog(request.getDefinitionsList());
           return definitionLimits
               .checkFunctions(request.getDefinitionsList())
-              .thenCompose(_ -> defineInShards(request));
+              .thenCompose(
+                  _ ->
+                      defineQueue.submitRequest(
+                          request.getDefinitionsCount() + DEFINE_OVERHEAD_COUNT,
+                          cancellation,
+                          () -> defineInShards(request)));
         });
   }
 
@@ -187,8 +206,12 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
-    lookups.lookup(request, executor, sink);
+  public void lookup(
+      LookupRequest request,
+      EventLoop loop,
+      Cancellation cancellation,
+      Consumer<LookupResponse> sink) {
+    member.lookups.lookup(request, loop, cancellation, sink);
   }
 
   @Override

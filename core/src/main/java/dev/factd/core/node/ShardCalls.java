@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,48 +22,36 @@ import org.jspecify.annotations.Nullable;
  * Runs on the node loop; any thread may start a call.
  */
 final class ShardCalls {
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** One request and its progress. */
-  interface Call {
-    /** Builds what is still unanswered. */
-    ShardRequest.Builder createRequest(long now);
-
-    /** Returns true if the call is complete. */
-    boolean acceptReply(ShardReply reply);
-
-    void fail(RequestException error);
-  }
 
   private static final class Pending {
     final long id;
     final int shard;
-    final Call call;
-    final long startNanos;
+    final ShardRequest.Builder request;
     final long deadlineNanos;
+    final CompletableFuture<ShardReply> future = new CompletableFuture<>();
+    boolean wasSent;
     long resendNanos;
     @Nullable RequestException lastError;
 
     /** The highest term in which this call was sent as a define, otherwise 0. */
     long defineTerm;
 
-    Pending(long id, int shard, Call call, long startNanos, long timeoutNanos) {
+    Pending(long id, int shard, ShardRequest.Builder request, long now) {
       this.id = id;
       this.shard = shard;
-      this.call = call;
-      this.startNanos = startNanos;
-      this.deadlineNanos = startNanos + timeoutNanos;
+      this.request = request;
+      this.deadlineNanos = now + (isChange(request) ? 3 * TIMEOUT_NANOS : TIMEOUT_NANOS);
     }
 
-    /**
-     * Only a lost message needs a resend, so a waiting lookup backs off. It is still sent when its
-     * wait ends, in time for an answer.
-     */
-    long computeResendDelayNanos(long now) {
-      long waitNanos = deadlineNanos - TIMEOUT_NANOS - now;
-      return Math.max(RESEND_NANOS, Math.min((now - startNanos) / 2, waitNanos + RESEND_NANOS));
+    void fail(RequestException error) {
+      future.completeExceptionally(
+          wasSent && isChange(request) && isRetryable(error.getDetail().getCode())
+              ? new RequestException(
+                  ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN, error.getDetail().getMessage())
+              : error);
     }
   }
 
@@ -70,7 +59,7 @@ final class ShardCalls {
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
   private final Long2ObjectLinkedOpenHashMap<Pending> calls = new Long2ObjectLinkedOpenHashMap<>();
-  private long lastId;
+  private final AtomicLong lastId;
 
   /** {@code firstId} must differ between runs, or a reply to an earlier run could be accepted. */
   ShardCalls(
@@ -81,7 +70,7 @@ final class ShardCalls {
     this.loop = loop;
     this.directory = directory;
     this.sender = sender;
-    this.lastId = firstId;
+    this.lastId = new AtomicLong(firstId);
     directory.addListener(
         groupId -> {
           for (Pending pending : calls.values()) {
@@ -92,68 +81,31 @@ final class ShardCalls {
         });
   }
 
-  void startCall(int shard, long timeoutNanos, Call call) {
+  CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
+    Pending pending = new Pending(lastId.incrementAndGet(), shard, request, loop.getNanoTime());
     loop.execute(
         () -> {
-          Pending pending = new Pending(++lastId, shard, call, loop.getNanoTime(), timeoutNanos);
           calls.put(pending.id, pending);
           sendRequest(pending);
         });
+    return pending.future;
   }
 
-  /** Starts a call that has one reply. */
-  CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
-    CompletableFuture<ShardReply> future = new CompletableFuture<>();
-    boolean isRead =
-        request.hasExplain()
-            || request.hasScan()
-            || request.hasCollisionQuery()
-            || request.hasFunctionQuery();
-    startCall(
-        shard,
-        isRead ? TIMEOUT_NANOS : 3 * TIMEOUT_NANOS,
-        new Call() {
-          private boolean wasSent;
-
-          @Override
-          public ShardRequest.Builder createRequest(long now) {
-            wasSent = true;
-            return request;
-          }
-
-          @Override
-          public boolean acceptReply(ShardReply reply) {
-            future.complete(reply);
-            return true;
-          }
-
-          @Override
-          public void fail(RequestException error) {
-            future.completeExceptionally(
-                wasSent && !isRead && isRetryable(error.getDetail().getCode())
-                    ? new RequestException(
-                        ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN, error.getDetail().getMessage())
-                    : error);
-          }
-        });
-    return future;
+  private static boolean isChange(ShardRequest.Builder request) {
+    return request.hasDefine() || request.hasSubscribe() || request.hasUnsubscribe();
   }
 
   private void sendRequest(Pending pending) {
     long now = loop.getNanoTime();
-    pending.resendNanos = now + pending.computeResendDelayNanos(now);
+    pending.resendNanos = now + RESEND_NANOS;
     int groupId = LeaderDirectory.getGroupId(pending.shard);
     Leadership leadership = directory.getLeadership(groupId);
     if (leadership == null) {
       return;
     }
+    pending.wasSent = true;
     ShardRequest.Builder request =
-        pending
-            .call
-            .createRequest(now)
-            .setCallId(pending.id)
-            .setShard(pending.shard)
-            .setTerm(leadership.getTerm());
+        pending.request.setCallId(pending.id).setShard(pending.shard).setTerm(leadership.getTerm());
     if (request.hasDefine()) {
       pending.defineTerm = Math.max(pending.defineTerm, leadership.getTerm());
     }
@@ -171,15 +123,14 @@ final class ShardCalls {
       return;
     }
     if (!reply.hasError()) {
-      if (pending.call.acceptReply(reply)) {
-        calls.remove(pending.id);
-      }
+      calls.remove(pending.id);
+      pending.future.complete(reply);
     } else if (isRetryable(reply.getError().getCode())) {
       pending.lastError = new RequestException(reply.getError());
       pending.resendNanos = loop.getNanoTime() + RETRY_NANOS;
     } else {
       calls.remove(pending.id);
-      pending.call.fail(new RequestException(reply.getError()));
+      pending.fail(new RequestException(reply.getError()));
     }
   }
 
@@ -193,7 +144,7 @@ final class ShardCalls {
     for (Pending pending : List.copyOf(calls.values())) {
       if (now - pending.deadlineNanos >= 0 || !isHealthy) {
         calls.remove(pending.id);
-        pending.call.fail(
+        pending.fail(
             pending.lastError != null
                 ? pending.lastError
                 : ShardReplica.createNotLeaderError(pending.shard));

@@ -75,6 +75,7 @@ final class StatusReader {
                   NodeStatus.newBuilder()
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
+                      .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)
                       .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
               member.root.fillStatus(status);

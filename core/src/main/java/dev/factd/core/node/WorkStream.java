@@ -1,7 +1,9 @@
 package dev.factd.core.node;
 
+import dev.factd.core.admission.Admission;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;

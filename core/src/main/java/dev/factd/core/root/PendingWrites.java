@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import dev.factd.core.admission.ScanPacer;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
@@ -28,6 +30,7 @@ final class PendingWrites {
     final WriteRequest request;
     final long arrivalNanos;
     final List<CompletableFuture<WriteResponse>> futures = new ArrayList<>(1);
+    final List<Cancellation> cancellations = new ArrayList<>(1);
     boolean wasSent;
     // A snapshot may have hidden the entry that applied this write.
     boolean mayBeApplied;
@@ -41,6 +44,7 @@ final class PendingWrites {
   }
 
   private final EventLoop loop;
+  private final ScanPacer scanPacer;
   private final Predicate<WriteRequests> sender;
   private final Long2ObjectLinkedOpenHashMap<Write> writes = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Write> unsent = new ArrayList<>();
@@ -49,13 +53,16 @@ final class PendingWrites {
   PendingWrites(EventLoop loop, Predicate<WriteRequests> sender) {
     this.loop = loop;
     this.sender = sender;
+    this.scanPacer = new ScanPacer(loop.getNanoTime());
   }
 
-  void addWrite(WriteRequest request, CompletableFuture<WriteResponse> future) {
+  void addWrite(
+      WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
     Write write =
         writes.computeIfAbsent(
             WriteHistory.identify(request.getId()), _ -> new Write(request, loop.getNanoTime()));
     write.futures.add(future);
+    write.cancellations.add(cancellation);
     queueSend(write);
   }
 
@@ -81,9 +88,13 @@ final class PendingWrites {
 
   void tick(boolean isHealthy) {
     long now = loop.getNanoTime();
+    if (!scanPacer.tryStartScan(writes.size(), now)) {
+      return;
+    }
     for (Write write : List.copyOf(writes.values())) {
       long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
-      if (now - write.arrivalNanos > timeout) {
+      write.cancellations.removeIf(Cancellation::isCancelled);
+      if (now - write.arrivalNanos > timeout || write.cancellations.isEmpty()) {
         writes.remove(WriteHistory.identify(write.request.getId()));
         failWrite(write, "no root leader committed the write in time");
       } else if (now - write.resendNanos >= 0) {

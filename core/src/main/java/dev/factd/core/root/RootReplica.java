@@ -5,6 +5,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
@@ -184,12 +185,13 @@ public final class RootReplica implements StateMachine {
   }
 
   /** Completes {@code future} when the write is stable. {@code request} must have an id. */
-  public void submitWrite(WriteRequest request, CompletableFuture<WriteResponse> future) {
+  public void submitWrite(
+      WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
     WriteResponse earlier = state.history.findResult(request.getId());
     if (earlier != null) {
       future.complete(earlier);
     } else {
-      pendingWrites.addWrite(request, future);
+      pendingWrites.addWrite(request, cancellation, future);
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.factd.server.grpc;
 
 import com.google.protobuf.Message;
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
@@ -38,14 +41,15 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
-import dev.factd.server.runtime.FatalErrors;
+import dev.factd.server.runtime.NettyEventLoop;
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The gRPC API over a node's handlers. Each call runs on its connection's I/O loop. */
@@ -54,15 +58,17 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   private final ResponseBudget budget = new ResponseBudget();
   private final ResponseBudget unaryBudget = new ResponseBudget();
   private final ThreadLocal<ScheduledExecutorService> connectionLoop;
+  private final ThreadLocal<EventLoop> lookupLoop;
 
   FactdService(NodeApi node, EventExecutorGroup ioLoops) {
     this.node = node;
     this.connectionLoop = ThreadLocal.withInitial(() -> findCurrentLoop(ioLoops));
+    this.lookupLoop = ThreadLocal.withInitial(() -> new NettyEventLoop(findCurrentLoop(ioLoops)));
   }
 
   @Override
   public void write(WriteRequest request, StreamObserver<WriteResponse> observer) {
-    sendResult(node.write(request), observer);
+    sendResult(node.write(request, getCancellation()), observer);
   }
 
   @Override
@@ -72,13 +78,14 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void define(DefineRequest request, StreamObserver<DefineResponse> observer) {
-    sendResult(node.define(request), observer);
+    sendResult(node.define(request, getCancellation()), observer);
   }
 
   @Override
   public void lookup(LookupRequest request, StreamObserver<LookupResponse> observer) {
     sendReadResult(
-        LookupCollector.lookupAll(node, request, getLookupExecutor(), unaryBudget), observer);
+        LookupCollector.lookupAll(node, request, lookupLoop.get(), getCancellation(), unaryBudget),
+        observer);
   }
 
   @Override
@@ -131,6 +138,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> observer) {
+    Cancellation cancellation = getCancellation();
     return new ResponseStream<>(
             observer,
             connectionLoop.get(),
@@ -138,12 +146,13 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             WriteRequests::getRequestsCount,
             WriteResponses::getResponsesCount)
         .markRequestsAsChanges()
-        .open(sink -> new StatelessSession<>(requests -> submitWrites(requests, sink)));
+        .open(
+            sink -> new StatelessSession<>(requests -> submitWrites(requests, cancellation, sink)));
   }
 
   @Override
   public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> observer) {
-    Executor executor = getLookupExecutor();
+    Cancellation cancellation = getCancellation();
     var stream =
         new ResponseStream<>(
             observer,
@@ -152,7 +161,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             LookupRequest::getKeysCount,
             LookupResponse::getResultsCount);
     return stream.open(
-        _ -> new StatelessSession<>(request -> submitLookup(request, executor, stream)));
+        _ -> new StatelessSession<>(request -> submitLookup(request, cancellation, stream)));
   }
 
   @Override
@@ -168,11 +177,19 @@ final class FactdService extends FactdGrpc.FactdImplBase {
         .open(node::openConsumeSession);
   }
 
-  private void submitWrites(WriteRequests requests, Session.Sink<WriteResponses> sink) {
+  private void submitWrites(
+      WriteRequests requests, Cancellation streamCancellation, Session.Sink<WriteResponses> sink) {
+    long deadlineNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(requests.getTimeoutMs()));
+    Cancellation cancellation =
+        requests.getTimeoutMs() == 0
+            ? streamCancellation
+            : () -> streamCancellation.isCancelled() || System.nanoTime() - deadlineNanos >= 0;
     for (WriteRequest request : requests.getRequestsList()) {
       long sequence = request.getId().getSequence();
       var _ =
-          node.write(request)
+          node.write(request, cancellation)
               .whenComplete(
                   (response, failure) -> {
                     WriteResponse.Builder result =
@@ -181,20 +198,26 @@ final class FactdService extends FactdGrpc.FactdImplBase {
                             : WriteResponse.newBuilder().setError(Errors.toDetail(failure));
                     sink.sendResponse(
                         WriteResponses.newBuilder()
-                            .addResponses(result.setSequence(sequence))
+                            .addResponses(result.setSequence(sequence).setNodeId(node.getNodeId()))
                             .build());
                   });
     }
   }
 
   private void submitLookup(
-      LookupRequest request, Executor executor, ResponseStream<?, LookupResponse> stream) {
+      LookupRequest request, Cancellation cancellation, ResponseStream<?, LookupResponse> stream) {
     if (request.getKeysCount() > Limits.MAX_BATCH_COUNT) {
       stream.fail(LookupCollector.createKeyCountError(request));
+    } else if (request.getIsConsistent()) {
+      stream.fail(
+          new RequestException(
+              ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+              "is_consistent needs a single response; call Lookup, not StreamLookups"));
     } else {
       node.lookup(
           request,
-          executor,
+          lookupLoop.get(),
+          cancellation,
           response ->
               stream.sendResponse(stream.isCongested() ? refuseResults(response) : response));
     }
@@ -244,8 +267,9 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             connectionLoop.get());
   }
 
-  private Executor getLookupExecutor() {
-    return FatalErrors.haltOnFailure(connectionLoop.get());
+  /** gRPC cancels a call's context at its deadline, and when the call or its connection ends. */
+  private static Cancellation getCancellation() {
+    return Context.current()::isCancelled;
   }
 
   private static EventExecutor findCurrentLoop(EventExecutorGroup ioLoops) {

@@ -4,14 +4,13 @@ import com.google.common.base.Throwables;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Limits;
 import dev.factd.server.metrics.HealthProbe;
+import dev.factd.server.runtime.FairIoLoop;
 import dev.factd.server.security.Authorizer;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -39,10 +38,9 @@ public final class GrpcServer implements Closeable {
   private static final int MAX_IO_THREAD_COUNT = 8;
 
   private final EventLoopGroup ioLoops =
-      new MultiThreadIoEventLoopGroup(
+      FairIoLoop.createGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREAD_COUNT),
-          new DefaultThreadFactory("client-io"),
-          NioIoHandler.newFactory());
+          new DefaultThreadFactory("client-io"));
   private final InetSocketAddress address;
   private final Server server;
 

@@ -1,8 +1,11 @@
 package dev.factd.server.grpc;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.lookup.ConsistentLookup;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
@@ -11,9 +14,11 @@ import dev.factd.protocol.LookupResult;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
-/** Collects the results of one lookup into one response, in request order. Thread-safe. */
+/**
+ * Collects the results of one lookup into one response, in request order. Runs on the lookup's
+ * loop.
+ */
 public final class LookupCollector {
   private final CompletableFuture<LookupResponse> future = new CompletableFuture<>();
   private final ResponseBudget.Reservation reservation;
@@ -32,7 +37,23 @@ public final class LookupCollector {
    * Like {@link NodeApi#lookup}, with a single response. Early results count toward {@code budget}.
    */
   public static CompletableFuture<LookupResponse> lookupAll(
-      NodeApi node, LookupRequest request, Executor executor, ResponseBudget budget) {
+      NodeApi node,
+      LookupRequest request,
+      EventLoop loop,
+      Cancellation cancellation,
+      ResponseBudget budget) {
+    return request.getIsConsistent()
+        ? ConsistentLookup.lookup(
+            request, loop, attempt -> collectResults(node, attempt, loop, cancellation, budget))
+        : collectResults(node, request, loop, cancellation, budget);
+  }
+
+  private static CompletableFuture<LookupResponse> collectResults(
+      NodeApi node,
+      LookupRequest request,
+      EventLoop loop,
+      Cancellation cancellation,
+      ResponseBudget budget) {
     if (request.getKeysCount() == 0) {
       return CompletableFuture.completedFuture(LookupResponse.getDefaultInstance());
     }
@@ -40,7 +61,7 @@ public final class LookupCollector {
       return CompletableFuture.failedFuture(createKeyCountError(request));
     }
     LookupCollector collector = new LookupCollector(request, budget.createReservation());
-    node.lookup(request, executor, collector::addResults);
+    node.lookup(request, loop, cancellation, collector::addResults);
     return collector.future;
   }
 
@@ -55,7 +76,7 @@ public final class LookupCollector {
             Limits.MAX_BATCH_COUNT));
   }
 
-  private synchronized void addResults(LookupResponse response) {
+  private void addResults(LookupResponse response) {
     if (future.isDone()) {
       return;
     }

@@ -6,6 +6,8 @@ import static dev.factd.server.security.Role.WRITER;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
@@ -31,18 +33,21 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.server.grpc.LookupCollector;
 import dev.factd.server.grpc.ResponseBudget;
-import dev.factd.server.runtime.FatalErrors;
+import dev.factd.server.runtime.NettyEventLoop;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 
 /** Maps HTTP resources to the handlers of {@link NodeApi}. Thread-safe. */
 final class ApiRoutes {
   private static final List<String> WRITE_PARAMETERS = List.of("version", "max_hold_ms");
   private static final List<String> LOOKUP_PARAMETERS = List.of("wait_ms", "include_stale_value");
 
+  private final EventLoop lookupLoop =
+      new NettyEventLoop(new DefaultEventExecutor(new DefaultThreadFactory("http-lookup")));
   private final NodeApi node;
   private final ResponseBudget responseBudget;
 
@@ -170,11 +175,12 @@ final class ApiRoutes {
   }
 
   private LookupResponse submitLookup(LookupRequest.Builder request) {
-    return LookupCollector.lookupAll(
-            node,
-            request.build(),
-            FatalErrors.haltOnFailure(ForkJoinPool.commonPool()),
-            responseBudget)
+    return CompletableFuture.completedFuture(request.build())
+        .thenComposeAsync(
+            built ->
+                LookupCollector.lookupAll(
+                    node, built, lookupLoop, Cancellation.NONE, responseBudget),
+            lookupLoop)
         .join();
   }
 

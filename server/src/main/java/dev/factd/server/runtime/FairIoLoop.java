@@ -1,7 +1,12 @@
 package dev.factd.server.runtime;
 
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An I/O loop that polls its sockets between tasks. Netty's own runs tasks for up to 1 s first, so
  * a task that resubmits itself in bounded steps would delay barrier messages for that long.
  */
-final class FairIoLoop extends SingleThreadIoEventLoop {
+public final class FairIoLoop extends SingleThreadIoEventLoop {
   private static final long TASK_QUANTUM_NANOS = 200_000;
 
   private long quantumEndNanos;
@@ -17,6 +22,20 @@ final class FairIoLoop extends SingleThreadIoEventLoop {
 
   FairIoLoop(ThreadFactory threadFactory) {
     super(null, threadFactory, NioIoHandler.newFactory());
+  }
+
+  private FairIoLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory handlerFactory) {
+    super(group, executor, handlerFactory);
+  }
+
+  public static IoEventLoopGroup createGroup(int threadCount, ThreadFactory threadFactory) {
+    return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+        return new FairIoLoop(this, executor, handlerFactory);
+      }
+    };
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.factd.server.runtime;
 
-import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +28,5 @@ public final class FatalErrors {
     } catch (Throwable error) {
       haltProcess(error);
     }
-  }
-
-  /** Returns a view of {@code executor} that halts if a task throws. */
-  public static Executor haltOnFailure(Executor executor) {
-    return task -> executor.execute(() -> runOrHalt(task));
   }
 }

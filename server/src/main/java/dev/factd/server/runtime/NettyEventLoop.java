@@ -8,14 +8,14 @@ import java.util.concurrent.TimeUnit;
 
 /** A Netty executor as an event loop of the core. A task that throws halts the process. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and never fail.
-class NettyEventLoop implements EventLoop {
+public class NettyEventLoop implements EventLoop {
   /** A flood of urgent tasks must not starve the others. */
   private static final int MAX_URGENT_RUN_COUNT = 8;
 
   private final EventExecutor executor;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
-  NettyEventLoop(EventExecutor executor) {
+  public NettyEventLoop(EventExecutor executor) {
     this.executor = executor;
   }
 

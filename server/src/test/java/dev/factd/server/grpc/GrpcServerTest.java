@@ -80,13 +80,14 @@ final class GrpcServerTest {
             NodeApi.class,
             (_, method, arguments) ->
                 switch (method.getName()) {
+                  case "getNodeId" -> 2;
                   case "write" -> writeHandler.apply((WriteRequest) arguments[0]);
                   case "openWorkSession" -> openSession((Session.Sink<WorkResponse>) arguments[0]);
                   case "lookup" -> {
                     answerInReverse(
                         (LookupRequest) arguments[0],
                         (Executor) arguments[1],
-                        (Consumer<LookupResponse>) arguments[2]);
+                        (Consumer<LookupResponse>) arguments[3]);
                     yield null;
                   }
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -166,7 +167,8 @@ final class GrpcServerTest {
     assertThat(refused.getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
     delayed.complete(WriteResponse.newBuilder().setRevision(9).build());
     assertThat(call.read().getResponsesList())
-        .containsExactly(WriteResponse.newBuilder().setRevision(9).setSequence(1).build());
+        .containsExactly(
+            WriteResponse.newBuilder().setRevision(9).setSequence(1).setNodeId(2).build());
     assertThat(call.read()).isNull();
   }
 

@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.Message;
 import dev.factd.bench.workload.Workload;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
@@ -128,7 +129,9 @@ final class ModelledCluster {
     EventLoop loop = getConnectionLoop(nodeId, connectionIndex);
     Consumer<LookupResponse> sink =
         response -> sendToClient(0, () -> response.getResultsList().forEach(onResult));
-    sendToNode(loop, () -> cluster.getNode(nodeId).getApi().lookup(request, loop, sink));
+    sendToNode(
+        loop,
+        () -> cluster.getNode(nodeId).getApi().lookup(request, loop, Cancellation.NONE, sink));
   }
 
   private EventLoop getConnectionLoop(int nodeId, int connectionIndex) {

@@ -1,12 +1,18 @@
 package dev.factd.simulation.client;
 
+import static dev.factd.simulation.runtime.Invariant.LOOKUP_IS_CONSISTENT;
 import static dev.factd.simulation.runtime.Invariant.REQUEST_IS_ANSWERED;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.lookup.ConsistentLookup;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.cluster.SimulatedNode;
@@ -77,8 +83,50 @@ public final class ClientTransport {
                 .lookup(
                     request,
                     node.getConnectionLoop(),
+                    Cancellation.NONE,
                     response ->
                         sendReply(() -> response.getResultsList().forEach(resultConsumer))));
+  }
+
+  /** Returns the response of a consistent lookup, unless the request is lost. */
+  public CompletableFuture<LookupResponse> sendConsistentLookup(int nodeId, LookupRequest request) {
+    CompletableFuture<LookupResponse> result = new CompletableFuture<>();
+    sendCall(
+        nodeId,
+        api -> {
+          EventLoop loop = cluster.getNode(nodeId).getConnectionLoop();
+          return ConsistentLookup.lookup(
+              request, loop, attempt -> collectResults(api, loop, attempt));
+        },
+        response -> {
+          LOOKUP_IS_CONSISTENT.check(
+              response.getResultsList().stream()
+                  .filter(each -> each.getStatus() == FactStatus.FACT_STATUS_VALID)
+                  .allMatch(
+                      each ->
+                          each.hasValidFromRevision()
+                              && each.getValidFromRevision() <= response.getRevision()
+                              && response.getRevision() <= each.getValidThroughRevision()),
+              () -> request + " got " + response);
+          result.complete(response);
+        });
+    return result;
+  }
+
+  private static CompletableFuture<LookupResponse> collectResults(
+      NodeApi api, EventLoop loop, LookupRequest request) {
+    CompletableFuture<LookupResponse> result = new CompletableFuture<>();
+    LookupResponse.Builder merged = LookupResponse.newBuilder();
+    api.lookup(
+        request,
+        loop,
+        Cancellation.NONE,
+        response -> {
+          if (merged.mergeFrom(response).getResultsCount() == request.getKeysCount()) {
+            result.complete(merged.build());
+          }
+        });
+    return result;
   }
 
   static void checkRetryable(Throwable error) {

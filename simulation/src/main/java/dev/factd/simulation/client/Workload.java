@@ -213,6 +213,10 @@ public final class Workload {
     do {
       request.addKeys(graph.drawFactKey());
     } while (random.nextBoolean());
-    transport.sendLookup(nodeId, request.build(), (key, result) -> {});
+    if (request.getFirstId() % 2 == 0) {
+      transport.sendLookup(nodeId, request.build(), (key, result) -> {});
+    } else {
+      var _ = transport.sendConsistentLookup(nodeId, request.setIsConsistent(true).build());
+    }
   }
 }

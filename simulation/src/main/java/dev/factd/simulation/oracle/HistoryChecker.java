@@ -1,6 +1,7 @@
 package dev.factd.simulation.oracle;
 
 import static dev.factd.simulation.runtime.Invariant.EXPLAIN_MATCHES_COMMIT;
+import static dev.factd.simulation.runtime.Invariant.LOOKUP_IS_CONSISTENT;
 import static dev.factd.simulation.runtime.Invariant.P2_VALID_IS_CURRENT;
 import static dev.factd.simulation.runtime.Invariant.P3_COMMIT_HOLDS_LEASE;
 import static dev.factd.simulation.runtime.Invariant.P3_COMMIT_USES_CURRENT_EVIDENCE;
@@ -133,6 +134,12 @@ public final class HistoryChecker {
       Commit commit = getCommit(key, version);
       P2_VALID_IS_CURRENT.check(
           commit.mayBeCurrentAt(knownRevision), () -> lookup + " returned " + commit);
+      LOOKUP_IS_CONSISTENT.check(
+          !lookup.result().hasValidFromRevision()
+              || (lookup.result().getValidFromRevision() >= commit.notice.getRevision()
+                  && lookup.result().getValidThroughRevision() >= knownRevision
+                  && commit.mayBeCurrentAt(lookup.result().getValidThroughRevision())),
+          () -> lookup + " has the wrong revisions for " + commit);
       STATUS_IS_JUSTIFIED.check(
           version > lookup.knownVersions().newestInvalid(),
           () -> "a version is VALID again: " + lookup);

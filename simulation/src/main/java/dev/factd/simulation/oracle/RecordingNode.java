@@ -8,6 +8,8 @@ import static dev.factd.simulation.runtime.Invariant.REQUEST_IS_ANSWERED;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
@@ -59,7 +61,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,12 +82,18 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+  public int getNodeId() {
+    return node.getNodeId();
+  }
+
+  @Override
+  public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
     Instant start = history.getInstant();
     History.Write write =
         history.writes.computeIfAbsent(request.getId(), id -> new History.Write(request, start));
     write.receiverNodeIds.set(probe.getNodeId());
-    return observeCall(request, node.write(request), response -> recordWrite(write, response));
+    return observeCall(
+        request, node.write(request, cancellation), response -> recordWrite(write, response));
   }
 
   private void recordWrite(History.Write write, WriteResponse response) {
@@ -137,7 +144,8 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<DefineResponse> define(DefineRequest request) {
+  public CompletableFuture<DefineResponse> define(
+      DefineRequest request, Cancellation cancellation) {
     History.Interval attempt = new History.Interval(scheduler.getTimeNanos(), History.NEVER);
     for (Definition definition : request.getDefinitionsList()) {
       history
@@ -146,11 +154,17 @@ public final class RecordingNode implements NodeApi {
           .add(attempt);
     }
     return observeCall(
-        request, node.define(request), response -> attempt.endNanos = scheduler.getTimeNanos());
+        request,
+        node.define(request, cancellation),
+        response -> attempt.endNanos = scheduler.getTimeNanos());
   }
 
   @Override
-  public void lookup(LookupRequest request, Executor executor, Consumer<LookupResponse> sink) {
+  public void lookup(
+      LookupRequest request,
+      EventLoop loop,
+      Cancellation cancellation,
+      Consumer<LookupResponse> sink) {
     Instant start = history.getInstant();
     List<KnownVersions> known =
         request.getKeysList().stream().map(history::getKnownVersions).toList();
@@ -159,7 +173,8 @@ public final class RecordingNode implements NodeApi {
     requireAnswer(request, () -> answeredIndexes.cardinality() == request.getKeysCount());
     node.lookup(
         request,
-        executor,
+        loop,
+        cancellation,
         response -> {
           traceMessage("sends", response);
           for (LookupResult result : response.getResultsList()) {

@@ -30,6 +30,8 @@ public enum Invariant {
   CONDITION_IS_EVALUATED,
   /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
   STATUS_IS_JUSTIFIED,
+  /** Every VALID result of a consistent lookup is current at the revision that it returns. */
+  LOOKUP_IS_CONSISTENT,
   /** Explain returns the inputs and the transitive evidence of the full recomputation. */
   EXPLAIN_MATCHES_COMMIT,
   /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */

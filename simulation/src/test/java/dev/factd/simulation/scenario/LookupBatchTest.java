@@ -6,6 +6,7 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
@@ -67,6 +68,7 @@ class LookupBatchTest {
         .lookup(
             request.build(),
             context.cluster.getNode(NODE_ID).getConnectionLoop(),
+            Cancellation.NONE,
             response -> results.addAll(response.getResultsList()));
     context.runFor(4000);
     results.sort(Comparator.comparingLong(LookupResult::getId));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
@@ -83,7 +84,8 @@ class MalformedRequestTest {
       missingResultCount.addAndGet(isResultDue ? lookup.getKeysCount() : 0);
       api.lookup(
           lookup,
-          Runnable::run,
+          context.cluster.getNode(api.getNodeId()).getConnectionLoop(),
+          Cancellation.NONE,
           response -> missingResultCount.addAndGet(isResultDue ? -response.getResultsCount() : 0));
       fuzzWorkStream(context, api, random);
       fuzzConsumeStream(api, random);

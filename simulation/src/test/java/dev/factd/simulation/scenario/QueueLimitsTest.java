@@ -9,6 +9,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.Change;
@@ -139,6 +140,7 @@ class QueueLimitsTest {
           .lookup(
               request,
               node.getConnectionLoop(),
+              Cancellation.NONE,
               response -> results.addAll(response.getResultsList()));
     }
     context.runFor(100);

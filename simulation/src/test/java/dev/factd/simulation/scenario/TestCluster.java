@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
@@ -239,11 +240,20 @@ final class TestCluster implements AutoCloseable {
   }
 
   CompletableFuture<LookupResult> startLookup(int nodeId, String key, int waitMillis) {
+    return startLookup(
+        nodeId,
+        LookupRequest.newBuilder().addKeys(key).setWaitMs(waitMillis).build(),
+        Cancellation.NONE);
+  }
+
+  CompletableFuture<LookupResult> startLookup(
+      int nodeId, LookupRequest request, Cancellation cancellation) {
     CompletableFuture<LookupResult> result = new CompletableFuture<>();
     getApi(nodeId)
         .lookup(
-            LookupRequest.newBuilder().addKeys(key).setWaitMs(waitMillis).build(),
+            request,
             cluster.getNode(nodeId).getConnectionLoop(),
+            cancellation,
             response -> result.complete(response.getResults(0)));
     return result;
   }

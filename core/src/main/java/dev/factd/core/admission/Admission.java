@@ -1,22 +1,22 @@
-package dev.factd.core.node;
+package dev.factd.core.admission;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the work of one kind that a node has accepted and not finished. Thread-safe. */
-final class Admission {
+public final class Admission {
   private final String unit;
   private final long limit;
   private final AtomicLong used = new AtomicLong();
 
-  Admission(String unit, long limit) {
+  public Admission(String unit, long limit) {
     this.unit = unit;
     this.limit = limit;
   }
 
   /** Throws OVERLOADED at the limit. */
-  void acquire(long amount) {
+  public void acquire(long amount) {
     if (used.addAndGet(amount) > limit) {
       release(amount);
       throw new RequestException(
@@ -24,7 +24,7 @@ final class Admission {
     }
   }
 
-  void release(long amount) {
+  public void release(long amount) {
     used.addAndGet(-amount);
   }
 }

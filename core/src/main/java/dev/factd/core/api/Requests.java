@@ -1,9 +1,8 @@
-package dev.factd.core.node;
+package dev.factd.core.api;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
-import dev.factd.core.api.RequestException;
 import dev.factd.core.table.LongTable;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
@@ -16,29 +15,29 @@ import dev.factd.protocol.WriteRequest;
 import java.util.List;
 
 /** Validates client requests. Every method throws INVALID_ARGUMENT with the cause. */
-final class Requests {
+public final class Requests {
   private Requests() {}
 
-  static void require(boolean condition, String message) {
+  public static void require(boolean condition, String message) {
     if (!condition) {
       throw new RequestException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, message);
     }
   }
 
-  static void checkLimit(String subject, long value, long limit) {
+  public static void checkLimit(String subject, long value, long limit) {
     if (value < 0 || value > limit) {
       require(false, subject + " is " + Long.toUnsignedString(value) + "; the limit is " + limit);
     }
   }
 
-  static void checkKey(String field, String key) {
+  public static void checkKey(String field, String key) {
     if (key.isEmpty()) {
       require(false, field + " is empty");
     }
     checkPrefix(field, key);
   }
 
-  static void checkPrefix(String field, String key) {
+  public static void checkPrefix(String field, String key) {
     // A UTF-16 code unit takes at most 3 bytes.
     if (key.length() > Limits.MAX_KEY_BYTES / 3) {
       String subject = "the byte length of " + field + " " + Ascii.truncate(key, 40, "...");
@@ -46,16 +45,16 @@ final class Requests {
     }
   }
 
-  static void checkCursor(long cursor) {
+  public static void checkCursor(long cursor) {
     checkLimit("cursor", cursor, LongTable.TAG_LIMIT - 1);
   }
 
-  static void checkBatch(String field, int count, Message request) {
+  public static void checkBatch(String field, int count, Message request) {
     checkLimit("the number of " + field, count, Limits.MAX_BATCH_COUNT);
     checkLimit("the request size in bytes", request.getSerializedSize(), Limits.MAX_REQUEST_BYTES);
   }
 
-  static void checkInputs(List<InputKey> inputs) {
+  public static void checkInputs(List<InputKey> inputs) {
     for (InputKey input : inputs) {
       checkKey("input key", input.getKey());
       require(
@@ -64,7 +63,7 @@ final class Requests {
     }
   }
 
-  static void checkDefinition(Definition definition) {
+  public static void checkDefinition(Definition definition) {
     checkKey("fact key", definition.getKey());
     checkKey("function", definition.getFunction());
     checkLimit(
@@ -78,7 +77,7 @@ final class Requests {
     checkInputs(definition.getInputHintsList());
   }
 
-  static void checkWrite(WriteRequest request) {
+  public static void checkWrite(WriteRequest request) {
     require(request.getChangesCount() > 0, "changes is empty");
     require(!request.hasId() || request.getId().getClientId() != 0, "id.client_id is 0");
     checkBatch("changes", request.getChangesCount(), request);
