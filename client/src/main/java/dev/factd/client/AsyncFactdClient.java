@@ -1,13 +1,12 @@
 package dev.factd.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.factd.client.internal.Cluster;
-import dev.factd.client.internal.Failures;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.CreateRequestIdRequest;
-import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
@@ -49,18 +48,27 @@ import java.util.function.LongFunction;
 public final class AsyncFactdClient {
   private final Cluster cluster;
   private final LookupPipeline lookups;
-  private final WritePipeline writes;
+  private final WriteBuffer writes;
   private final UnaryCalls unaryCalls;
+  private final BulkCalls bulkCalls;
+  private final boolean isPinned;
   private final long timeoutNanos;
 
   AsyncFactdClient(Cluster cluster, ClientOptions options) {
     this.cluster = cluster;
-    lookups = new LookupPipeline(cluster, options.maxPendingCount());
-    writes = new WritePipeline(cluster, options.maxPendingCount());
-    unaryCalls = new UnaryCalls(cluster, options.maxPendingCount());
+    Pipeline.Context context =
+        new Pipeline.Context(
+            cluster, new RetryBudget(System.nanoTime()), options.maxPendingCount());
+    WritePipeline writePipeline = new WritePipeline(context);
+    lookups = new LookupPipeline(context);
+    writes = new WriteBuffer(writePipeline, options.maxPendingCount());
+    unaryCalls = new UnaryCalls(context);
+    bulkCalls = new BulkCalls(lookups, unaryCalls, options.maxPendingCount());
+    isPinned = options.isPinned();
     timeoutNanos = options.timeout().toNanos();
-    List<Cluster.Listener> listeners = List.of(lookups, writes, unaryCalls);
-    cluster.execute(() -> listeners.forEach(cluster::addListener));
+    cluster.execute(lookups::start);
+    cluster.execute(writePipeline::start);
+    cluster.execute(unaryCalls::start);
   }
 
   AsyncFactdClient(AsyncFactdClient client, Duration timeout) {
@@ -68,6 +76,8 @@ public final class AsyncFactdClient {
     lookups = client.lookups;
     writes = client.writes;
     unaryCalls = client.unaryCalls;
+    bulkCalls = client.bulkCalls;
+    isPinned = client.isPinned;
     timeoutNanos = timeout.toNanos();
   }
 
@@ -169,16 +179,7 @@ public final class AsyncFactdClient {
    * the call is safe. {@code created_count} omits facts that a retried attempt created.
    */
   public CompletableFuture<DefineResponse> defineAll(List<Definition> definitions) {
-    return BulkDefine.defineAll(definitions, this::defineChunk);
-  }
-
-  private CompletableFuture<DefineResponse> defineChunk(DefineRequest chunk) {
-    return unaryCalls.submitOrderedChange(
-        FactdGrpc.getGetMethod(),
-        GetRequest.getDefaultInstance(),
-        FactdGrpc.getDefineMethod(),
-        base -> chunk.toBuilder().setBaseRevision(base.getRevision()).build(),
-        timeoutNanos);
+    return bulkCalls.defineAll(definitions, timeoutNanos);
   }
 
   /** Looks up a fact. The status is VALID, STALE, FAILED or NOT_FOUND. */
@@ -188,17 +189,20 @@ public final class AsyncFactdClient {
 
   /** Looks up a fact, with a wait time or its stale value. */
   public CompletableFuture<LookupResult> lookup(String key, LookupOptions options) {
-    return lookups.submitLookup(key, options, timeoutNanos);
+    return lookups.submitLookup(key, options, true, timeoutNanos);
   }
 
-  /** Looks up facts independently, and returns the results in key order. */
+  /**
+   * Looks up any number of facts independently, and returns the results in the order of the keys.
+   * The timeout applies to each chunk of keys.
+   */
   public CompletableFuture<List<LookupResult>> lookupAll(List<String> keys) {
     return lookupAll(keys, LookupOptions.DEFAULT);
   }
 
   /** Looks up facts independently, with a wait time or their stale values. */
   public CompletableFuture<List<LookupResult>> lookupAll(List<String> keys, LookupOptions options) {
-    return collectResults(keys.stream().map(key -> lookup(key, options)).toList());
+    return bulkCalls.lookupAll(keys, options, timeoutNanos);
   }
 
   /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */
@@ -211,26 +215,32 @@ public final class AsyncFactdClient {
 
   /** Creates a durable subscription to facts with a key prefix, unless it exists. */
   public CompletableFuture<SubscribeResponse> subscribe(String name, String prefix) {
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build();
     return changeSubscription(
         FactdGrpc.getSubscribeMethod(),
-        id ->
-            SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).setRequestId(id).build());
+        request,
+        id -> request.toBuilder().setRequestId(id).build());
   }
 
   /** Deletes a subscription and its backlog. */
   public CompletableFuture<UnsubscribeResponse> unsubscribe(String name) {
+    UnsubscribeRequest request = UnsubscribeRequest.newBuilder().setName(name).build();
     return changeSubscription(
         FactdGrpc.getUnsubscribeMethod(),
-        id -> UnsubscribeRequest.newBuilder().setName(name).setRequestId(id).build());
+        request,
+        id -> request.toBuilder().setRequestId(id).build());
   }
 
-  private <Q, R> CompletableFuture<R> changeSubscription(
-      MethodDescriptor<Q, R> method, LongFunction<Q> requestFactory) {
+  private <Q extends Message, R> CompletableFuture<R> changeSubscription(
+      MethodDescriptor<Q, R> method, Q request, LongFunction<Q> requestFactory) {
     return unaryCalls.submitOrderedChange(
         FactdGrpc.getCreateRequestIdMethod(),
         CreateRequestIdRequest.getDefaultInstance(),
         method,
+        request,
         response -> requestFactory.apply(response.getRequestId()),
+        true,
         timeoutNanos);
   }
 
@@ -274,7 +284,8 @@ public final class AsyncFactdClient {
    * only its node.
    */
   public CompletableFuture<List<NodeReport>> getNodeStatuses() {
-    return NodeReports.readReports(cluster, getTopology(), timeoutNanos);
+    return NodeReports.readReports(
+        cluster, isPinned, getNodeStatus().thenApply(NodeStatus::getTopology), timeoutNanos);
   }
 
   /** Reads one page of a shard's facts. */
@@ -287,20 +298,18 @@ public final class AsyncFactdClient {
     return unaryCalls.submitRead(FactdGrpc.getScanEvidenceMethod(), request, timeoutNanos);
   }
 
-  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
-        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  /** See {@link Publisher#publish}. */
+  CompletableFuture<WriteResponse> publish(String key, ByteString value) {
+    WriteRequest request = WriteRequest.newBuilder().addChanges(createPut(key, value)).build();
+    return writes.publishValue(key, request, timeoutNanos);
   }
 
-  private <Q, R> CompletableFuture<R> submitRead(
+  private <Q extends Message, R> CompletableFuture<R> submitRead(
       MethodDescriptor<Q, R> method, List<String> keys, Q request) {
-    for (String key : keys) {
-      PermanentException error = Failures.validateKey(key);
-      if (error != null) {
-        return CompletableFuture.failedFuture(error);
-      }
-    }
-    return unaryCalls.submitRead(method, request, timeoutNanos);
+    PermanentException error = Failures.validateKeys(keys);
+    return error != null
+        ? CompletableFuture.failedFuture(error)
+        : unaryCalls.submitRead(method, request, timeoutNanos);
   }
 
   private CompletableFuture<WriteResponse> writeChange(Change.Builder change) {

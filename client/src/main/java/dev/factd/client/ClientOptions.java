@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import dev.factd.client.internal.ConnectionSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endpoints {@code host:port} of one or more nodes; the client discovers the others
  * @param timeout how long a call is retried; a lookup's wait time is added to it
- * @param isPinned use the only endpoint for every call, with no discovery and no failover
+ * @param isPinned connect only to the single endpoint, whose node serves every call and relays the
+ *     streams of workers and consumers
  * @param caFile PEM certificates that sign the nodes' certificates; null means plaintext
  * @param token the bearer token that every call carries; it needs {@code caFile}; surrounding
  *     whitespace is removed
- * @param maxPendingCount the limit of unfinished calls, for lookups, writes and other calls each
+ * @param maxPendingCount the limit of unfinished calls, for lookups, writes, other reads and other
+ *     changes each
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -28,7 +31,8 @@ public record ClientOptions(
     boolean isPinned,
     @Nullable Path caFile,
     @Nullable String token,
-    int maxPendingCount) {
+    int maxPendingCount)
+    implements ConnectionSettings {
   /** Exceeds the longest hold of a write, which is 16 s. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 

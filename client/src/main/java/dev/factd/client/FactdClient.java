@@ -161,7 +161,10 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.lookup(key, options));
   }
 
-  /** Looks up facts independently, and returns the results in key order. */
+  /**
+   * Looks up any number of facts independently, and returns the results in the order of the keys.
+   * The timeout applies to each chunk of keys.
+   */
   public List<LookupResult> lookupAll(List<String> keys) {
     return cluster.await(() -> asyncClient.lookupAll(keys));
   }
@@ -257,12 +260,16 @@ public final class FactdClient implements AutoCloseable {
 
   /** Starts delivering the notices of an existing subscription, from its durable cursor. */
   public NoticeConsumer consume(String name, NoticeHandler handler) {
-    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler, false).start();
+    return new NoticeConsumer(
+            cluster, options.timeout(), name, Collections.emptyIterator(), handler, false)
+        .start();
   }
 
   /** Like {@link #consume}, but only {@link NoticeConsumer#acknowledge} acknowledges notices. */
   public NoticeConsumer consumeWithManualAcknowledgement(String name, NoticeHandler handler) {
-    return new NoticeConsumer(cluster, name, Collections.emptyIterator(), handler, true).start();
+    return new NoticeConsumer(
+            cluster, options.timeout(), name, Collections.emptyIterator(), handler, true)
+        .start();
   }
 
   /**
@@ -275,11 +282,12 @@ public final class FactdClient implements AutoCloseable {
     subscribe(name, prefix);
     Iterator<Runnable> scanSteps =
         Iterators.transform(scanFacts(prefix), fact -> () -> factHandler.accept(fact));
-    return new NoticeConsumer(cluster, name, scanSteps, noticeHandler, false).start();
+    return new NoticeConsumer(cluster, options.timeout(), name, scanSteps, noticeHandler, false)
+        .start();
   }
 
   public Publisher createPublisher() {
-    return new Publisher(cluster, asyncClient, options.maxPendingCount());
+    return new Publisher(cluster, asyncClient);
   }
 
   /** Fails unfinished calls, stops consumers and closes the connections. */

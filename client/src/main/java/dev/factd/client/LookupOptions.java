@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.factd.protocol.Limits;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The options of a lookup.
@@ -28,5 +29,11 @@ public record LookupOptions(int waitMillis, boolean includeStaleValue) {
 
   public LookupOptions withStaleValue() {
     return new LookupOptions(waitMillis, true);
+  }
+
+  /** Returns the options for a later attempt or chunk, which must not extend the wait. */
+  LookupOptions subtractWait(long elapsedNanos) {
+    long remainingMillis = waitMillis - TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
+    return new LookupOptions((int) Math.max(0, remainingMillis), includeStaleValue);
   }
 }

@@ -1,15 +1,15 @@
 package dev.factd.client;
 
 import dev.factd.client.internal.Cluster;
-import dev.factd.client.internal.Failures;
 import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.Timers;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Topology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Reads the status of every node in a topology. */
@@ -18,40 +18,48 @@ final class NodeReports {
 
   private NodeReports() {}
 
+  /** With {@code isPinned}, the result has only the node that sent the topology. */
   static CompletableFuture<List<NodeReport>> readReports(
-      Cluster cluster, CompletableFuture<Topology> topologyFuture, long timeoutNanos) {
-    return topologyFuture.thenComposeAsync(
+      Cluster cluster,
+      boolean isPinned,
+      CompletableFuture<Topology> topologyFuture,
+      long timeoutNanos) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    return topologyFuture.thenCompose(
         topology -> {
-          cluster.acceptTopology(topology);
-          List<CompletableFuture<NodeReport>> reports = new ArrayList<>();
-          for (NodeInfo info : cluster.getTopology().getNodesList()) {
-            NodeConnection node = cluster.findNode(info.getId());
-            if (node != null) {
-              reports.add(readReport(info, node, Math.min(timeoutNanos, MAX_TIMEOUT_NANOS)));
-            }
-          }
-          return AsyncFactdClient.collectResults(reports);
-        },
-        task -> {
-          if (!cluster.execute(task)) {
-            throw Failures.createClosed();
-          }
+          cluster.execute(() -> cluster.acceptMembers(topology));
+          // The node that answered may lag behind the others, or may not have joined yet.
+          Topology known = cluster.getTopology();
+          Topology newest = topology.getRevision() >= known.getRevision() ? topology : known;
+          long remainingNanos = Math.min(deadlineNanos - System.nanoTime(), MAX_TIMEOUT_NANOS);
+          return BulkCalls.collectResults(
+              newest.getNodesList().stream()
+                  .filter(info -> !isPinned || info.getId() == topology.getNodeId())
+                  .map(info -> readReport(cluster, info, remainingNanos))
+                  .toList());
         });
   }
 
   private static CompletableFuture<NodeReport> readReport(
-      NodeInfo info, NodeConnection node, long timeoutNanos) {
+      Cluster cluster, NodeInfo info, long timeoutNanos) {
     CompletableFuture<NodeReport> report = new CompletableFuture<>();
-    node.callOnce(
-        FactdGrpc.getGetNodeStatusMethod(),
-        GetNodeStatusRequest.getDefaultInstance(),
-        timeoutNanos,
-        (response, status) ->
-            report.complete(
-                new NodeReport(
-                    info,
-                    response,
-                    response == null ? Failures.describeStatus(node.getAddress(), status) : null)));
+    NodeReport timeoutReport =
+        new NodeReport(info, null, info.getClientAddress() + ": DEADLINE_EXCEEDED: no response");
+    Future<?> timer = Timers.schedule(() -> report.complete(timeoutReport), timeoutNanos);
+    cluster.execute(
+        () -> {
+          NodeConnection node = cluster.findNode(info.getId());
+          if (node != null) {
+            node.readOnAnyRoute(
+                FactdGrpc.getGetNodeStatusMethod(),
+                GetNodeStatusRequest.getDefaultInstance(),
+                timeoutNanos,
+                (response, status) -> {
+                  timer.cancel(false);
+                  report.complete(new NodeReport(info, response, status.getDescription()));
+                });
+          }
+        });
     return report;
   }
 }

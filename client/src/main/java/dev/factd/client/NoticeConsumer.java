@@ -1,18 +1,22 @@
 package dev.factd.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.factd.client.internal.Cluster;
-import dev.factd.client.internal.Failures;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.client.internal.NodeStream;
 import dev.factd.client.internal.StreamSet;
+import dev.factd.client.internal.Timers;
 import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.NoticeBatch;
 import io.grpc.Status;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -42,6 +46,7 @@ public final class NoticeConsumer implements AutoCloseable {
   private static final Delivery WAKEUP = new Delivery(null, NoticeBatch.getDefaultInstance());
 
   private final Cluster cluster;
+  private final Duration closeTimeout;
   private final ConsumerHello hello;
   private final NoticeHandler handler;
   private final StreamSet<ConsumeStream> streams;
@@ -60,19 +65,29 @@ public final class NoticeConsumer implements AutoCloseable {
    */
   NoticeConsumer(
       Cluster cluster,
+      Duration closeTimeout,
       String subscription,
       Iterator<Runnable> initialSteps,
       NoticeHandler handler,
       boolean isAcknowledgementManual) {
+    FactdException error =
+        Failures.validateSize(
+            "subscription name", subscription.getBytes(UTF_8).length, Limits.MAX_KEY_BYTES);
+    if (error != null) {
+      throw error;
+    }
     this.isAcknowledgementManual = isAcknowledgementManual;
     this.cluster = cluster;
+    this.closeTimeout = closeTimeout;
     this.handler = handler;
     hello =
         ConsumerHello.newBuilder()
             .setSubscription(subscription)
             .setConsumerId(new SecureRandom().nextLong())
             .build();
-    streams = new StreamSet<>(cluster, ConsumeStream::new, this::stopConsumer);
+    streams =
+        new StreamSet<>(
+            cluster, ConsumeStream::new, status -> stopConsumer(FactdException.fromStatus(status)));
     thread = new Thread(() -> runConsumer(initialSteps), "factd-consumer-" + subscription);
     thread.setDaemon(false);
   }
@@ -99,12 +114,15 @@ public final class NoticeConsumer implements AutoCloseable {
     }
   }
 
-  /** Waits for the running handler and sends its acknowledgement. The subscription remains. */
+  /**
+   * Waits for the running handler, at most for the client's timeout, and sends its acknowledgement.
+   * The subscription remains.
+   */
   @Override
   public void close() {
     stopConsumer(null);
     if (!Thread.currentThread().equals(thread) && !cluster.isIoThread()) {
-      termination.exceptionally(error -> null).join();
+      Timers.awaitTermination(termination, closeTimeout);
     }
   }
 

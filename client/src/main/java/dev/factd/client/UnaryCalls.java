@@ -1,270 +1,182 @@
 package dev.factd.client;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.factd.client.internal.Cluster;
-import dev.factd.client.internal.Failures;
-import dev.factd.client.internal.NodeConnection;
-import dev.factd.client.internal.PeriodicTask;
-import dev.factd.protocol.ErrorCode;
+import com.google.protobuf.Message;
+import dev.factd.client.internal.Statuses;
+import dev.factd.protocol.Limits;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs idempotent unary calls with retries and failover. Any thread may call {@link #submitRead}
- * and {@link #submitChange}; the I/O thread owns the rest.
- */
-final class UnaryCalls implements Cluster.Listener {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+/** Sends idempotent unary calls. Any thread may submit one. */
+final class UnaryCalls {
+  private static final Pipeline.Policy READ_POLICY =
+      new Pipeline.Policy(1, Duration.ofMillis(50), false);
 
-  /** A read is repeated on a healthy node after its node has been unresponsive for this time. */
-  private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** A bulk definition stalls a node briefly and is expensive to repeat, so it is hedged late. */
+  private static final Pipeline.Policy CHANGE_POLICY =
+      new Pipeline.Policy(1, Duration.ofSeconds(1), true);
 
-  /** Longer, because a bulk definition stalls a node briefly and is expensive to repeat. */
-  private static final long CHANGE_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A node learns the backlogs of the others at this interval, and a request may be large. */
-  private static final long OVERLOAD_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private final Cluster cluster;
-  private final int maxPendingCount;
-  private final AtomicInteger pendingCount = new AtomicInteger();
-  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
-  private final PeriodicTask tickTask;
-
-  UnaryCalls(Cluster cluster, int maxPendingCount) {
-    this.cluster = cluster;
-    this.maxPendingCount = maxPendingCount;
-    tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
+  /** Makes one attempt. The callback's response is null if the attempt failed. */
+  private interface Sender {
+    void send(UnaryCall call, Attempt<?> attempt, BiConsumer<@Nullable Object, Status> callback);
   }
 
-  <Q, R> CompletableFuture<R> submitRead(
-      MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-    return submitCall(new Call<>(method, request, null, false, timeoutNanos));
+  private static final class UnaryCall extends Call<Object> {
+    final Sender sender;
+
+    UnaryCall(boolean isSheddable, Sender sender) {
+      super(isSheddable);
+      this.sender = sender;
+    }
   }
 
-  <Q, R> CompletableFuture<R> submitChange(
+  private static final class UnaryPipeline extends Pipeline<Object, UnaryCall> {
+    UnaryPipeline(Context context, Policy policy) {
+      super(context, policy);
+    }
+
+    @SuppressWarnings("unchecked") // The sender supplies only responses of type R.
+    <R> CompletableFuture<R> submitCall(Message request, UnaryCall call, long timeoutNanos) {
+      FactdException error =
+          Failures.validateSize("request", request.getSerializedSize(), MAX_UNARY_REQUEST_BYTES);
+      if (error != null) {
+        return CompletableFuture.failedFuture(error);
+      }
+      pendingCalls.addCall(call, UnaryCall.class, timeoutNanos);
+      return (CompletableFuture<R>) call;
+    }
+
+    @Override
+    void sendAttempt(Attempt<UnaryCall> attempt, List<UnaryCall> calls) {
+      UnaryCall call = calls.get(0);
+      call.sender.send(
+          call,
+          attempt,
+          (response, status) -> {
+            if (response != null) {
+              handleAnswer(attempt, 0, response);
+            } else {
+              handleFailure(attempt, 0, FactdException.fromStatus(status), System.nanoTime());
+            }
+          });
+    }
+  }
+
+  /** Leaves room for a base revision or request id. */
+  private static final int MAX_UNARY_REQUEST_BYTES = Limits.MAX_MESSAGE_BYTES - 16;
+
+  private final UnaryPipeline reads;
+  private final UnaryPipeline changes;
+
+  UnaryCalls(Pipeline.Context context) {
+    reads = new UnaryPipeline(context, READ_POLICY);
+    changes = new UnaryPipeline(context, CHANGE_POLICY);
+  }
+
+  /** Call it once, on the I/O thread. */
+  void start() {
+    reads.start();
+    changes.start();
+  }
+
+  <Q extends Message, R> CompletableFuture<R> submitRead(
       MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-    return submitCall(new Call<>(method, request, null, true, timeoutNanos));
+    Sender sender =
+        (call, attempt, callback) -> sendRequest(attempt, method, request, callback::accept);
+    return reads.submitCall(request, new UnaryCall(true, sender), timeoutNanos);
+  }
+
+  <Q extends Message, R> CompletableFuture<R> submitChange(
+      MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+    Sender sender =
+        (call, attempt, callback) -> sendChange(call, attempt, method, request, callback);
+    return changes.submitCall(request, new UnaryCall(true, sender), timeoutNanos);
   }
 
   /**
    * Sends a change that no abandoned attempt can repeat over a later one. {@code requestFactory}
-   * builds it from the response to a call of {@code baseMethod}, which supplies a base revision or
-   * request id, and is repeated only if that has expired.
+   * adds a base revision or request id to {@code request}, from the response to {@code baseMethod}.
+   * That method is called again only if the base has expired.
    */
-  <P, B, Q, R> CompletableFuture<R> submitOrderedChange(
+  <P, B, Q extends Message, R> CompletableFuture<R> submitOrderedChange(
       MethodDescriptor<P, B> baseMethod,
       P baseRequest,
       MethodDescriptor<Q, R> method,
+      Q request,
       Function<B, Q> requestFactory,
+      boolean isSheddable,
       long timeoutNanos) {
-    LongFunction<CompletableFuture<Q>> requestLoader =
-        remainingNanos -> {
-          Call<P, B> baseCall = new Call<>(baseMethod, baseRequest, null, false, remainingNanos);
-          pendingCount.incrementAndGet(); // The limit has already admitted the change.
-          return queueCall(baseCall).thenApply(requestFactory);
+    AtomicReference<@Nullable Q> orderedRequest = new AtomicReference<>();
+    Sender sender =
+        (call, attempt, callback) -> {
+          Q currentRequest = orderedRequest.get();
+          if (currentRequest != null) {
+            sendChange(
+                call,
+                attempt,
+                method,
+                currentRequest,
+                (response, status) -> {
+                  if (status.getCode() == Status.Code.ABORTED) {
+                    orderedRequest.compareAndSet(currentRequest, null);
+                  }
+                  callback.accept(response, status);
+                });
+            return;
+          }
+          sendRequest(
+              attempt,
+              baseMethod,
+              baseRequest,
+              (base, status) -> {
+                if (base == null) {
+                  callback.accept(null, status);
+                } else if (!attempt.node.isConnected()) {
+                  callback.accept(
+                      null, Status.UNAVAILABLE.withDescription("the connection was lost"));
+                } else {
+                  orderedRequest.compareAndSet(null, requestFactory.apply(base));
+                  call.sender.send(call, attempt, callback);
+                }
+              });
         };
-    return submitCall(new Call<>(method, null, requestLoader, true, timeoutNanos));
+    return changes.submitCall(request, new UnaryCall(isSheddable, sender), timeoutNanos);
   }
 
-  @Override
-  public void onChange() {
-    calls.stream()
-        .filter(call -> call.node == null && call.failedNode == null)
-        .forEach(Call::sendAttempt);
+  private static <Q, R> void sendRequest(
+      Attempt<?> attempt,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      BiConsumer<@Nullable R, Status> callback) {
+    attempt.node.callOnce(
+        method, request, attempt.batch.getRemainingNanos(System.nanoTime()), callback);
   }
 
-  @Override
-  public void onClose() {
-    List.copyOf(calls).forEach(call -> call.failCall(Failures.createClosed()));
-  }
-
-  private <R> CompletableFuture<R> submitCall(Call<?, R> call) {
-    if (pendingCount.incrementAndGet() > maxPendingCount) {
-      pendingCount.decrementAndGet();
-      return CompletableFuture.failedFuture(Failures.createQueueFull(maxPendingCount));
+  private static <Q, R> void sendChange(
+      UnaryCall call,
+      Attempt<?> attempt,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      BiConsumer<@Nullable Object, Status> callback) {
+    if (!call.recordChangeSent()) {
+      return;
     }
-    return queueCall(call);
-  }
-
-  private <R> CompletableFuture<R> queueCall(Call<?, R> call) {
-    return cluster.execute(() -> startCall(call))
-        ? call.future
-        : CompletableFuture.failedFuture(Failures.createClosed());
-  }
-
-  private void startCall(Call<?, ?> call) {
-    calls.add(call);
-    if (cluster.isClosed()) {
-      call.failCall(Failures.createClosed());
-    } else {
-      call.sendAttempt();
-      tickTask.start();
-    }
-  }
-
-  private boolean tick() {
-    long nowNanos = System.nanoTime();
-    List.copyOf(calls).forEach(call -> call.checkProgress(nowNanos));
-    return !calls.isEmpty();
-  }
-
-  private final class Call<Q, R> {
-    final CompletableFuture<R> future = new CompletableFuture<>();
-    final MethodDescriptor<Q, R> method;
-    final @Nullable LongFunction<CompletableFuture<Q>> requestLoader;
-    final boolean isChange;
-    final long deadlineNanos;
-
-    /** Null until {@link #requestLoader} has supplied it. */
-    @Nullable Q request;
-
-    boolean isLoadingRequest;
-    int unresolvedAttemptCount;
-    long sentNanos;
-
-    /** The node of the newest attempt. Null while the call waits for an attempt. */
-    @Nullable NodeConnection node;
-
-    @Nullable NodeConnection failedNode;
-    @Nullable FactdException lastError;
-
-    Call(
-        MethodDescriptor<Q, R> method,
-        @Nullable Q request,
-        @Nullable LongFunction<CompletableFuture<Q>> requestLoader,
-        boolean isChange,
-        long timeoutNanos) {
-      this.method = method;
-      this.request = request;
-      this.requestLoader = requestLoader;
-      this.isChange = isChange;
-      this.deadlineNanos = System.nanoTime() + timeoutNanos;
-    }
-
-    void loadRequest() {
-      if (isLoadingRequest) {
-        return;
-      }
-      isLoadingRequest = true;
-      var unused =
-          requireNonNull(requestLoader)
-              .apply(deadlineNanos - System.nanoTime())
-              .whenCompleteAsync(this::acceptRequest, cluster::execute);
-    }
-
-    void acceptRequest(@Nullable Q created, @Nullable Throwable error) {
-      isLoadingRequest = false;
-      request = created;
-      if (error != null) {
-        failCall((FactdException) requireNonNull(error.getCause()));
-      } else if (!future.isDone()) {
-        sendAttempt();
-      }
-    }
-
-    void sendAttempt() {
-      if (request == null) {
-        loadRequest();
-        return;
-      }
-      // Until the topology is known, the connection to a seed endpoint may be replaced.
-      if (isChange && !cluster.hasTopology()) {
-        return;
-      }
-      NodeConnection target =
-          failedNode == null
-              ? cluster.chooseNode(List.of(), null)
-              : cluster.chooseRandomNode(failedNode);
-      if (target == null) {
-        return;
-      }
-      node = target;
-      sentNanos = System.nanoTime();
-      unresolvedAttemptCount++;
-      target.callOnce(
-          method,
-          request,
-          deadlineNanos - sentNanos,
-          (response, status) -> handleResponse(target, response, status));
-    }
-
-    void checkProgress(long nowNanos) {
-      if (isLoadingRequest) {
-        return; // That call has the same deadline, and knows the cause of a timeout.
-      }
-      if (nowNanos - deadlineNanos >= 0 || cluster.findRejection() != null) {
-        failCall(cluster.createTimeout(lastError));
-      } else if (node == null) {
-        boolean isOverloaded =
-            lastError != null && lastError.getCode() == ErrorCode.ERROR_CODE_OVERLOADED;
-        if (!isChange || !isOverloaded || nowNanos - sentNanos >= OVERLOAD_RETRY_NANOS) {
-          sendAttempt();
-        }
-      } else {
-        node.getHealth().checkProgress(nowNanos, sentNanos);
-        if (node.getHealth()
-                .isUnresponsiveFor(isChange ? CHANGE_HEDGE_NANOS : READ_HEDGE_NANOS, nowNanos)
-            && cluster.getNodes().stream().anyMatch(NodeConnection::isHealthy)) {
-          failedNode = node;
-          sendAttempt();
-        }
-      }
-    }
-
-    void handleResponse(NodeConnection target, @Nullable R response, Status status) {
-      if (response != null) {
-        if (markFinished()) {
-          future.complete(response);
-        }
-        return;
-      }
-      FactdException error = Failures.createException(target.getAddress(), status);
-      // UNAVAILABLE stays unresolved: a connection that breaks after the change also gives it.
-      if (error instanceof PermanentException
-          || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-        unresolvedAttemptCount--;
-      }
-      if (error instanceof PermanentException) {
-        failCall(error);
-      } else if (target.equals(node) && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
-        lastError = error;
-        failedNode = target;
-        node = null;
-        if (error.getCode() == ErrorCode.ERROR_CODE_REQUEST_EXPIRED && requestLoader != null) {
-          request = null;
-        }
-        target.getHealth().sendProbe();
-      }
-    }
-
-    void failCall(FactdException error) {
-      if (markFinished()) {
-        future.completeExceptionally(
-            isChange && unresolvedAttemptCount > 0
-                ? new UnknownOutcomeException(
-                    method.getBareMethodName() + " may have been applied: " + error.getMessage())
-                : error);
-      }
-    }
-
-    private boolean markFinished() {
-      boolean wasPending = calls.remove(this);
-      if (wasPending) {
-        pendingCount.decrementAndGet();
-      }
-      return wasPending;
-    }
+    sendRequest(
+        attempt,
+        method,
+        request,
+        (response, status) -> {
+          // UNAVAILABLE is no refusal: a connection that breaks after the change also gives it.
+          if (Statuses.isPermanent(status) || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+            call.recordChangeRefused();
+          }
+          callback.accept(response, status);
+        });
   }
 }

@@ -14,6 +14,7 @@ import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
@@ -29,6 +30,8 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponses;
+import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -43,12 +46,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** gRPC servers on loopback whose responses a test scripts. Every node replicates the one shard. */
 public final class FakeCluster implements AutoCloseable {
+  private static final Context.Key<Integer> SERVING_ID = Context.key("serving-id");
+
   public final FakeEndpoint<LookupRequest, LookupResponse> lookups = new FakeEndpoint<>();
   public final FakeEndpoint<WriteRequests, WriteResponses> writes = new FakeEndpoint<>();
   public final FakeEndpoint<WorkRequest, WorkResponse> work = new FakeEndpoint<>();
@@ -59,6 +65,12 @@ public final class FakeCluster implements AutoCloseable {
 
   /** These nodes never answer an evidence read, as if their barriers could not complete. */
   public final Set<Integer> partitionedIds = ConcurrentHashMap.newKeySet();
+
+  /** These nodes ignore the calls on their own port, and still serve relayed ones. */
+  public final Set<Integer> unreachableIds = ConcurrentHashMap.newKeySet();
+
+  /** How long a node takes for an evidence read, by node id. */
+  public final Map<Integer, Duration> readDelays = new ConcurrentHashMap<>();
 
   public volatile int leaderId;
   public volatile long leaderTerm;
@@ -116,8 +128,8 @@ public final class FakeCluster implements AutoCloseable {
       return NettyServerBuilder.forAddress(
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
           .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
-          .addService(new Service(nodeId))
-          .intercept(new TokenCheck())
+          .addService(new Service())
+          .intercept(new CallFilter(nodeId))
           .build()
           .start();
     } catch (IOException e) {
@@ -130,25 +142,34 @@ public final class FakeCluster implements AutoCloseable {
     responses.onCompleted();
   }
 
-  private final class TokenCheck implements ServerInterceptor {
+  /** Checks the token, and stands in for the relay by serving a call as the node that it names. */
+  private final class CallFilter implements ServerInterceptor {
+    private final int nodeId;
+
+    CallFilter(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-      if (!isAccessDenied) {
-        return next.startCall(call, headers);
+      if (isAccessDenied) {
+        call.close(Status.UNAUTHENTICATED.withDescription("invalid token"), new Metadata());
+      } else if (!unreachableIds.contains(nodeId)) {
+        String header = headers.get(Headers.NODE_ID);
+        int servingId = header == null ? nodeId : Integer.parseInt(header);
+        if (servers.get(servingId).isShutdown()) {
+          call.close(Status.UNAVAILABLE, new Metadata());
+          return new ServerCall.Listener<>() {};
+        }
+        return Contexts.interceptCall(
+            Context.current().withValue(SERVING_ID, servingId), call, headers, next);
       }
-      call.close(Status.UNAUTHENTICATED.withDescription("invalid token"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
   }
 
   private final class Service extends FactdGrpc.FactdImplBase {
-    private final int nodeId;
-
-    Service(int nodeId) {
-      this.nodeId = nodeId;
-    }
-
     @Override
     public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
       Uninterruptibles.sleepUninterruptibly(topologyDelay);
@@ -159,7 +180,7 @@ public final class FakeCluster implements AutoCloseable {
       respond(
           responses,
           Topology.newBuilder()
-              .setNodeId(nodeId)
+              .setNodeId(SERVING_ID.get())
               .addAllNodes(members)
               .setRootLeader(leaderId)
               .setRevision(revision)
@@ -175,17 +196,21 @@ public final class FakeCluster implements AutoCloseable {
     public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeStatus> responses) {
       respond(
           responses,
-          NodeStatus.newBuilder().setTopology(Topology.newBuilder().setNodeId(nodeId)).build());
+          NodeStatus.newBuilder()
+              .setTopology(Topology.newBuilder().setNodeId(SERVING_ID.get()))
+              .build());
     }
 
     @Override
     public void get(GetRequest request, StreamObserver<GetResponse> responses) {
-      if (!partitionedIds.contains(nodeId)) {
+      Uninterruptibles.sleepUninterruptibly(
+          readDelays.getOrDefault(SERVING_ID.get(), Duration.ZERO));
+      if (!partitionedIds.contains(SERVING_ID.get())) {
         respond(
             responses,
             GetResponse.newBuilder()
                 .setRevision(revision)
-                .addRecords(EvidenceRecord.newBuilder().setVersion(nodeId))
+                .addRecords(EvidenceRecord.newBuilder().setVersion(SERVING_ID.get()))
                 .build());
       }
     }
@@ -213,27 +238,27 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> responses) {
-      return lookups.openStream(nodeId, responses);
+      return lookups.openStream(SERVING_ID.get(), responses);
     }
 
     @Override
     public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> responses) {
-      return writes.openStream(nodeId, responses);
+      return writes.openStream(SERVING_ID.get(), responses);
     }
 
     @Override
     public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> responses) {
-      return work.openStream(nodeId, responses);
+      return work.openStream(SERVING_ID.get(), responses);
     }
 
     @Override
     public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> responses) {
-      return consumers.openStream(nodeId, responses);
+      return consumers.openStream(SERVING_ID.get(), responses);
     }
 
     private <Q, R> void callUnary(
         FakeEndpoint<Q, R> endpoint, Q request, StreamObserver<R> responses) {
-      endpoint.openStream(nodeId, responses).onNext(request);
+      endpoint.openStream(SERVING_ID.get(), responses).onNext(request);
     }
   }
 }

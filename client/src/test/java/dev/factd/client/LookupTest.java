@@ -9,6 +9,7 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class LookupTest extends ClientTestBase {
   /** Answers in reverse order, with the key as the value and the node id as the version. */
-  private static void answerLookups(FakeEndpoint.Exchange<LookupRequest, LookupResponse> exchange) {
+  static void answerLookups(FakeEndpoint.Exchange<LookupRequest, LookupResponse> exchange) {
     LookupResponse.Builder response = LookupResponse.newBuilder();
     for (int index = exchange.request().getKeysCount() - 1; index >= 0; index--) {
       response.addResults(
@@ -35,14 +36,15 @@ class LookupTest extends ClientTestBase {
 
   private static void refuseLookup(
       FakeEndpoint.Exchange<LookupRequest, LookupResponse> exchange, ErrorCode code) {
-    exchange.respond(
-        LookupResponse.newBuilder()
-            .addResults(
-                LookupResult.newBuilder()
-                    .setId(exchange.request().getFirstId())
-                    .setErrorCode(code)
-                    .setMessage("test refusal"))
-            .build());
+    LookupResponse.Builder response = LookupResponse.newBuilder();
+    for (int index = 0; index < exchange.request().getKeysCount(); index++) {
+      response.addResults(
+          LookupResult.newBuilder()
+              .setId(exchange.request().getFirstId() + index)
+              .setErrorCode(code)
+              .setMessage("test refusal"));
+    }
+    exchange.respond(response.build());
   }
 
   @Test
@@ -190,6 +192,64 @@ class LookupTest extends ClientTestBase {
     var future = client.async().lookup("key");
     cluster.restartNode(0);
     assertThat(future.get().getStatus()).isEqualTo(FactStatus.FACT_STATUS_VALID);
+  }
+
+  @Test
+  void lookupAllTakesMoreKeysThanThePendingLimit() {
+    cluster.lookups.setHandler(LookupTest::answerLookups);
+    List<String> keys = IntStream.range(0, 5_000).mapToObj(index -> "key" + index).toList();
+
+    assertThat(connectClient(cluster.getOptions(0).withMaxPendingCount(200)).lookupAll(keys))
+        .extracting(result -> result.getValue().toStringUtf8())
+        .isEqualTo(keys);
+  }
+
+  @Test
+  void unansweredWaitingLookupsDoNotHoldBackLaterOnes() throws Exception {
+    FactdClient client = connectPinnedClient();
+    for (int index = 0; index < 20; index++) {
+      var unused =
+          client.async().lookup("key" + index, LookupOptions.waitFor(Duration.ofMinutes(5)));
+      LookupRequest request = cluster.lookups.takeExchange().request();
+      assertThat(request.getKeysList()).containsExactly("key" + index);
+      assertThat(request.getTimeoutMs()).isBetween(300_000, 320_001);
+    }
+  }
+
+  @Test
+  void lastingOverloadFailsNewLookupsAndStillRetriesEarlierOnes() throws Exception {
+    cluster.lookups.setHandler(exchange -> refuseLookup(exchange, ErrorCode.ERROR_CODE_OVERLOADED));
+    AsyncFactdClient client = connectClient().withTimeout(Duration.ofHours(1)).async();
+    client.getTopology().join();
+    var earlier = client.lookupAll(Collections.nCopies(10_000, "earlier"));
+
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    while (!failure.isDone()) {
+      var unused = client.lookup("later").whenComplete((result, error) -> failure.complete(error));
+      Thread.sleep(10);
+    }
+    cluster.lookups.setHandler(LookupTest::answerLookups);
+
+    assertThat(failure.get())
+        .isInstanceOf(RetryableException.class)
+        .hasMessageContaining("test refusal");
+    assertThat(earlier.get()).hasSize(10_000);
+  }
+
+  @Test
+  void lookupsLeaveANodeWithASlowBarrier() {
+    cluster.lookups.setHandler(LookupTest::answerLookups);
+    FactdClient client = connectClient();
+    int slowId = (int) client.lookup("key").getVersion();
+    cluster.readDelays.put(slowId, Duration.ofMillis(500));
+
+    int consecutiveCount = 0;
+    while (consecutiveCount < 1000) {
+      consecutiveCount = client.lookup("key").getVersion() == slowId ? 0 : consecutiveCount + 1;
+    }
+
+    assertThat(IntStream.range(0, 100).filter(index -> client.lookup("key").getVersion() == slowId))
+        .hasSizeLessThan(50);
   }
 
   @Test

@@ -23,6 +23,13 @@ import org.junit.jupiter.api.Test;
 class NoticeConsumerTest extends ClientTestBase {
   private final BlockingQueue<Long> versions = new LinkedBlockingQueue<>();
 
+  /** A consumer of this client has exactly one stream. */
+  private FactdClient connectToSingleNode() {
+    cluster.hideNode(1);
+    cluster.hideNode(2);
+    return connectClient();
+  }
+
   private void recordVersions(NoticeBatch batch) {
     batch.getNoticesList().forEach(notice -> versions.add(notice.getVersion()));
   }
@@ -68,7 +75,7 @@ class NoticeConsumerTest extends ClientTestBase {
         .forEach(version -> backlog.mergeFrom(createNotices(version, version)));
     AtomicBoolean isHandlerSlow = new AtomicBoolean(true);
     NoticeConsumer consumer =
-        connectPinnedClient()
+        connectToSingleNode()
             .consume(
                 "name",
                 batch -> {
@@ -93,7 +100,7 @@ class NoticeConsumerTest extends ClientTestBase {
   @Test
   void handlerExceptionStopsTheConsumerWithoutAcknowledgingItsBatch() throws Exception {
     NoticeConsumer consumer =
-        connectPinnedClient()
+        connectToSingleNode()
             .consume("name", batch -> checkState(batch.getLastVersion() < 2, "test failure"));
     var stream = cluster.consumers.takeExchange();
     cluster.consumers.setHandler(
@@ -108,7 +115,7 @@ class NoticeConsumerTest extends ClientTestBase {
   @Test
   void manualAcknowledgementCoversOnlyWhatTheCallerNames() throws Exception {
     try (NoticeConsumer consumer =
-        connectPinnedClient().consumeWithManualAcknowledgement("name", this::recordVersions)) {
+        connectToSingleNode().consumeWithManualAcknowledgement("name", this::recordVersions)) {
       var stream = cluster.consumers.takeExchange();
       stream.respond(createNotices(1, 2));
       // The filter skipped versions 3 to 9.
@@ -131,11 +138,36 @@ class NoticeConsumerTest extends ClientTestBase {
 
   @Test
   void streamIsReopenedUntilAPermanentError() throws Exception {
-    NoticeConsumer consumer = connectPinnedClient().consume("name", this::recordVersions);
+    NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions);
     cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
     cluster.consumers.takeExchange().failStream(Status.NOT_FOUND);
     assertThatThrownBy(consumer.getTermination()::join)
         .hasCauseInstanceOf(PermanentException.class);
+  }
+
+  @Test
+  void streamToAnUnreachableNodeIsRelayed() throws Exception {
+    cluster.unreachableIds.add(1);
+    try (NoticeConsumer unused = connectClient().consume("name", this::recordVersions)) {
+      cluster
+          .consumers
+          .takeExchange(exchange -> exchange.nodeId() == 1)
+          .respond(createNotices(1, 1));
+      assertThat(versions.take()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void streamMovesToARelayWhenItsConnectionFallsSilent() throws Exception {
+    try (NoticeConsumer unused = connectClient().consume("name", this::recordVersions)) {
+      cluster.consumers.takeExchange(exchange -> exchange.nodeId() == 0);
+      cluster.unreachableIds.add(0);
+      cluster
+          .consumers
+          .takeExchange(exchange -> exchange.nodeId() == 0)
+          .respond(createNotices(1, 1));
+      assertThat(versions.take()).isEqualTo(1);
+    }
   }
 
   @Test
@@ -167,7 +199,7 @@ class NoticeConsumerTest extends ClientTestBase {
           completeCall(exchange, page.build());
         });
     NoticeConsumer consumer =
-        connectPinnedClient()
+        connectToSingleNode()
             .consumeFromCurrentState(
                 "name",
                 "",

@@ -15,8 +15,12 @@ import dev.factd.protocol.WriteResponses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +61,7 @@ class WriteTest extends ClientTestBase {
     cluster.revision = 200;
     cluster.killNode(first.nodeId());
     var retry = cluster.writes.takeExchange(exchange -> exchange.nodeId() != first.nodeId());
-    assertThat(retry.request()).isEqualTo(first.request());
+    assertThat(retry.request().getRequestsList()).isEqualTo(first.request().getRequestsList());
     respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
     assertThat(future.get().getRevision()).isEqualTo(500);
   }
@@ -168,7 +172,7 @@ class WriteTest extends ClientTestBase {
     respond(put, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
 
     var retry = cluster.writes.takeExchange();
-    assertThat(retry.request()).isEqualTo(put.request());
+    assertThat(retry.request().getRequestsList()).isEqualTo(put.request().getRequestsList());
     respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
     assertThat(cluster.writes.takeExchange().request().getRequests(0).getConditionsList())
         .hasSize(1);
@@ -221,17 +225,45 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
-  void publisherFlushReportsAValueThatTheKeyLimitRefused() {
-    cluster.writes.setHandler(
-        exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
+  void publisherFlushReportsAValueThatThePendingLimitRefused() throws Exception {
     Publisher publisher =
-        connectClient(cluster.getOptions(0).withMaxPendingCount(1)).createPublisher();
-    // The lock keeps the first key active.
-    synchronized (publisher) {
-      var unused = publisher.publish("rate", VALUE);
-      assertThat(publisher.publish("fee", VALUE)).isCompletedExceptionally();
-    }
+        connectClient(cluster.getOptions(0).withPinned(true).withMaxPendingCount(1))
+            .createPublisher();
+    var unused = publisher.publish("rate", VALUE);
+    assertThat(publisher.publish("fee", VALUE)).isCompletedExceptionally();
+    respond(cluster.writes.takeExchange(), createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
     assertThatThrownBy(publisher::flush).hasMessageContaining("maxPendingCount");
+  }
+
+  @Test
+  void publishedValuesAndOtherWritesOfAKeyKeepTheOrderOfTheCalls() {
+    Map<Long, Integer> valuesBySequence = new ConcurrentSkipListMap<>();
+    cluster.writes.setHandler(
+        exchange -> {
+          for (WriteRequest request : exchange.request().getRequestsList()) {
+            String value = request.getChanges(0).getPut().getValue().toStringUtf8();
+            valuesBySequence.put(request.getId().getSequence(), Integer.valueOf(value));
+          }
+          respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+        });
+    FactdClient client = connectPinnedClient();
+    List<BiFunction<String, ByteString, CompletableFuture<WriteResponse>>> writers =
+        List.of(
+            client.createPublisher()::publish,
+            client.withTimeout(Duration.ofSeconds(30)).createPublisher()::publish,
+            client.async()::put);
+    Random random = new Random(1);
+
+    IntStream.range(0, 3000)
+        .mapToObj(
+            number ->
+                writers
+                    .get(random.nextInt(writers.size()))
+                    .apply("rate", ByteString.copyFromUtf8("" + number)))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(List.copyOf(valuesBySequence.values())).isSorted().endsWith(2999);
   }
 
   @Test

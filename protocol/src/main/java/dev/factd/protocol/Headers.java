@@ -12,5 +12,9 @@ public final class Headers {
   public static final Metadata.Key<String> CLUSTER_UID =
       Metadata.Key.of("factd-cluster-uid", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** The node that must serve the call, in decimal. Any other node relays the call to it. */
+  public static final Metadata.Key<String> NODE_ID =
+      Metadata.Key.of("factd-node-id", Metadata.ASCII_STRING_MARSHALLER);
+
   private Headers() {}
 }

@@ -13,6 +13,7 @@ import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.ClientDelay;
 import dev.factd.server.grpc.GrpcServer;
+import dev.factd.server.grpc.RelayInterceptor;
 import dev.factd.server.http.HttpConfig;
 import dev.factd.server.http.HttpGateway;
 import dev.factd.server.runtime.DataDirectory;
@@ -34,12 +35,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,9 @@ final class Server {
   private final NodeInfo ownNode;
   private final InetAddress bindAddress;
   private final @Nullable NodeCredentials credentials;
+
+  /** The nodes from which an injected fault separates this one. */
+  private volatile Set<Integer> droppedNodeIds = Set.of();
 
   Server(ServerOptions options) throws IOException, GeneralSecurityException {
     this.options = options;
@@ -89,7 +93,7 @@ final class Server {
               createRaftSettings(directory.getPath(), transport),
               FatalErrors::haltProcess);
       Node node = startNode(directory, loops, transport, consensus);
-      startClientInterfaces(node, directory, transport.getClusterUid()::getValue);
+      startClientInterfaces(node, directory, transport);
       recoveryMarker.recordStart();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
@@ -130,13 +134,18 @@ final class Server {
     return node;
   }
 
-  private void startClientInterfaces(Node node, DataDirectory directory, LongSupplier clusterUid)
+  private void startClientInterfaces(Node node, DataDirectory directory, PeerTransport transport)
       throws IOException, GeneralSecurityException {
     new GrpcServer(
             getBindAddress(ownNode.getClientAddress()),
             node,
-            clusterUid,
+            transport.getClusterUid()::getValue,
             credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
+            new RelayInterceptor(
+                options.nodeId,
+                node::getTopology,
+                credentials == null ? null : credentials.getCaFile(),
+                nodeId -> droppedNodeIds.contains(nodeId)),
             credentials == null ? null : credentials.createGrpcContext(),
             new BackupService(node, directory.getScratchDirectory()))
         .start();
@@ -182,6 +191,7 @@ final class Server {
           new FaultFile(
               dataDirectory.resolveSibling("faults-" + options.nodeId + ".properties"),
               faults -> {
+                droppedNodeIds = faults.droppedNodeIds();
                 transport.injectFaults(faults.droppedNodeIds(), faults.delayNanos());
                 ClientDelay.injectDelay(faults.clientDelayNanos());
                 DurableFiles.injectSyncDelay(Duration.ofNanos(faults.syncDelayNanos()));

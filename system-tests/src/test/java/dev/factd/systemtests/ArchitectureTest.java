@@ -3,6 +3,7 @@ package dev.factd.systemtests;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -62,17 +63,31 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The gateway is a client of the other nodes when it streams notices. */
+  /** The gateway and the relay are clients of the other nodes. */
   @Test
-  void onlyTheHttpGatewayOfTheServerUsesTheClientSdk() {
+  void onlyTheHttpGatewayAndTheRelayOfTheServerUseTheClientSdk() {
     noClasses()
         .that()
         .resideInAPackage("dev.factd.server..")
         .and()
         .resideOutsideOfPackage("dev.factd.server.http..")
+        .and()
+        .doNotHaveSimpleName("RelayChannels")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("dev.factd.client..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientPackagesHaveNoCycle() {
+    slices()
+        .matching("dev.factd.(**)")
+        .that(
+            DescribedPredicate.describe(
+                "are in the client", slice -> slice.getNamePart(1).startsWith("client")))
+        .should()
+        .beFreeOfCycles()
         .check(CLASSES);
   }
 

@@ -78,7 +78,9 @@ final class Dispatcher {
     this.slotCount = slotCount;
     this.queue = queue;
     capacityController = new CapacityController(slotCount);
-    streams = new StreamSet<>(cluster, this::openStream, this::stop);
+    streams =
+        new StreamSet<>(
+            cluster, this::openStream, status -> stop(FactdException.fromStatus(status)));
     leases = new HeldLeases(cluster, hello, queue, streams, capacityController, listener);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
   }

@@ -7,7 +7,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.factd.client.PermanentException;
-import dev.factd.client.internal.Failures;
+import dev.factd.client.internal.Keys;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.Input;
 import dev.factd.protocol.InputKey;
@@ -141,9 +142,9 @@ final class LeaseContext implements FactContext {
   }
 
   private static InputKey validateKey(InputKey key) {
-    PermanentException error = Failures.validateKey(key.getKey());
+    String error = Keys.findError(key.getKey());
     if (error != null) {
-      throw error;
+      throw new PermanentException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, error);
     }
     checkArgument(
         key.getKind() == KeyKind.KEY_KIND_EVIDENCE || key.getKind() == KeyKind.KEY_KIND_FACT,

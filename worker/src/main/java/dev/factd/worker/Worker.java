@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.factd.client.ClientOptions;
 import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Timers;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.WorkerHello;
 import java.time.Duration;
@@ -76,7 +77,8 @@ public final class Worker implements AutoCloseable {
   public void close() {
     cluster.execute(() -> dispatcher.drain(shutdownTimeout));
     if (!cluster.isIoThread() && !slotThreads.contains(Thread.currentThread())) {
-      dispatcher.getTermination().exceptionally(error -> null).join();
+      // The margin covers closing the streams. A listener may block the I/O thread for ever.
+      Timers.awaitTermination(dispatcher.getTermination(), shutdownTimeout.plusSeconds(2));
     }
   }
 

@@ -1,8 +1,9 @@
 package dev.factd.cli.backup;
 
 import dev.factd.client.ClientOptions;
+import dev.factd.client.FactdException;
 import dev.factd.client.internal.ChannelFactory;
-import dev.factd.client.internal.Failures;
+import dev.factd.client.internal.Statuses;
 import dev.factd.protocol.BackupGrpc;
 import dev.factd.protocol.CaptureChunk;
 import dev.factd.protocol.CaptureRequest;
@@ -46,7 +47,7 @@ final class CaptureDownload implements AutoCloseable {
   private final Topology topology;
 
   CaptureDownload(ClientOptions options, Topology topology) {
-    this.channelFactory = new ChannelFactory(options, loops.next());
+    this.channelFactory = new ChannelFactory(options.caFile(), options.token(), loops.next());
     this.topology = topology;
   }
 
@@ -92,8 +93,9 @@ final class CaptureDownload implements AutoCloseable {
               .findAny()
               .orElseThrow(
                   () ->
-                      Failures.createException(
-                          "node " + nodeId, Status.UNAVAILABLE.withDescription("not a member")));
+                      FactdException.fromStatus(
+                          Status.UNAVAILABLE.withDescription(
+                              "node " + nodeId + " is not a member")));
       channel = channelsByAddress.computeIfAbsent(address, channelFactory::createChannel);
       call = BackupGrpc.newBlockingV2Stub(channel).capture(request);
     }
@@ -125,7 +127,7 @@ final class CaptureDownload implements AutoCloseable {
           }
         }
       } catch (StatusException e) {
-        throw Failures.createException(address, e.getStatus());
+        throw FactdException.fromStatus(Statuses.addContext(address, e.getStatus()));
       }
     }
   }

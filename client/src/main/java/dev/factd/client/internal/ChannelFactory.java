@@ -3,7 +3,6 @@ package dev.factd.client.internal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import dev.factd.client.ClientOptions;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
 import io.grpc.ChannelCredentials;
@@ -18,32 +17,24 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
 public final class ChannelFactory {
-
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
   private final EventLoop loop;
-  private final ChannelCredentials credentials;
+  private final @Nullable Path caFile;
   private final Metadata headers = new Metadata();
 
-  public ChannelFactory(ClientOptions options, EventLoop loop) {
-    this.loop = loop;
-    Path caFile = options.caFile();
+  public ChannelFactory(@Nullable Path caFile, @Nullable String token, EventLoop loop) {
     checkArgument(
-        options.token() == null || caFile != null,
+        token == null || caFile != null,
         "a token needs a CA file: without TLS, it would be sent unencrypted");
-    try {
-      credentials =
-          caFile == null
-              ? InsecureChannelCredentials.create()
-              : TlsChannelCredentials.newBuilder().trustManager(caFile.toFile()).build();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read caFile " + caFile, e);
-    }
-    if (options.token() != null) {
-      headers.put(Headers.AUTHORIZATION, "Bearer " + options.token());
+    this.loop = loop;
+    this.caFile = caFile;
+    if (token != null) {
+      headers.put(Headers.AUTHORIZATION, "Bearer " + token);
     }
   }
 
@@ -53,8 +44,14 @@ public final class ChannelFactory {
   }
 
   public ManagedChannel createChannel(String address) {
+    return createBuilder(address).build();
+  }
+
+  /** Reads the CA file again, so that each new channel trusts the current authorities. */
+  public NettyChannelBuilder createBuilder(String address) {
     HostAndPort hostAndPort = HostAndPort.fromString(address);
-    return NettyChannelBuilder.forAddress(hostAndPort.getHost(), hostAndPort.getPort(), credentials)
+    return NettyChannelBuilder.forAddress(
+            hostAndPort.getHost(), hostAndPort.getPort(), readCredentials())
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.
@@ -63,7 +60,16 @@ public final class ChannelFactory {
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .disableRetry()
         .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
-        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-        .build();
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  private ChannelCredentials readCredentials() {
+    try {
+      return caFile == null
+          ? InsecureChannelCredentials.create()
+          : TlsChannelCredentials.newBuilder().trustManager(caFile.toFile()).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read caFile " + caFile, e);
+    }
   }
 }

@@ -2,37 +2,33 @@ package dev.factd.client.internal;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
-import dev.factd.client.ClientOptions;
-import dev.factd.client.FactdException;
-import dev.factd.client.PermanentException;
-import dev.factd.client.RetryableException;
-import dev.factd.protocol.ErrorCode;
-import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Topology;
+import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,61 +37,79 @@ import org.slf4j.LoggerFactory;
  * The I/O thread, the topology and the connections of one client or worker. Not a public API.
  *
  * <p>The I/O thread owns all state, here and in everything built on this class. Other threads may
- * call only {@link #execute}, {@link #isIoThread}, {@link #await} and {@link #close}.
+ * call only {@link #execute}, {@link #isIoThread}, {@link #await}, {@link #getTopology}, {@link
+ * #describeConnectivity} and {@link #close}.
  */
 public final class Cluster {
   /** Receives events on the I/O thread. */
   public interface Listener {
-    /** The topology, a connection or a node's health has changed. */
+    /** The topology, a connection or a node's health may have changed. */
     void onChange();
 
     /** No further timer or response will arrive. */
     void onClose();
+
+    /** Returns whether every member needs a working route, through a relay if necessary. */
+    default boolean needsEveryNode() {
+      return false;
+    }
   }
 
+  static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  // The topology is polled at the first interval, and at the second while calls fail or stall.
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long FAST_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** After this time a topology gives way to one with a lower revision, as after a restore. */
   private static final long TOPOLOGY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Gives the clients of one process different preferred nodes. */
-  private static final AtomicInteger NEXT_ROTATION =
-      new AtomicInteger(new SecureRandom().nextInt(1 << 20));
+  private static final int MAX_DESCRIBED_ENDPOINT_COUNT = 5;
 
-  private final ClientOptions options;
+  private final ConnectionSettings settings;
   private final EventLoopGroup loopGroup;
   private final EventLoop loop;
   private final ChannelFactory channelFactory;
-  private final int rotation = NEXT_ROTATION.getAndIncrement();
+  private final NodeSelector selector = new NodeSelector();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
-  private final Map<Integer, NodeConnection> nodesById = new HashMap<>();
 
-  /** In this client's order of preference. */
-  private List<NodeConnection> nodes = List.of();
+  /** The configured endpoints and, unless the client is pinned, the members' addresses. */
+  private final Map<String, Endpoint> endpointsByAddress = new LinkedHashMap<>();
 
-  private Topology topology = Topology.getDefaultInstance();
-  private long topologyNanos;
+  private final Map<Integer, String> addressesByMemberId = new HashMap<>();
+
+  /** The members, and any other node that answers at an endpoint. */
+  private final Map<Integer, NodeConnection> nodesById = new TreeMap<>();
+
+  private List<NodeConnection> members = List.of();
+  private volatile Topology topology = Topology.getDefaultInstance();
+
+  /** Every topology received since {@code olderTopologyNanos} was older than {@code topology}. */
+  private boolean isReceivingOlderTopologies;
+
+  private long olderTopologyNanos;
   private long clusterUid;
   private long reportedUid;
   private long revision;
   private long pollNanos = System.nanoTime();
   private int pollIndex;
-  private @Nullable FactdException lastError;
+  private volatile String connectivity;
   private boolean isChangePending;
   private boolean isClosed;
 
-  private Cluster(ClientOptions options) {
-    this.options = options;
+  private Cluster(ConnectionSettings settings) {
+    this.settings = settings;
+    connectivity = "no response from " + settings.endpoints();
     loopGroup =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("factd-io", true), NioIoHandler.newFactory());
     loop = loopGroup.next();
     try {
-      channelFactory = new ChannelFactory(options, loop);
+      channelFactory = new ChannelFactory(settings.caFile(), settings.token(), loop);
       // Rejects an invalid certificate or host name on the caller's thread.
-      options.endpoints().forEach(address -> channelFactory.createChannel(address).shutdownNow());
+      settings.endpoints().forEach(address -> channelFactory.createChannel(address).shutdownNow());
     } catch (RuntimeException e) {
       stopIoThread();
       throw e;
@@ -103,12 +117,12 @@ public final class Cluster {
   }
 
   /** Starts connecting, and returns at once. */
-  public static Cluster connect(ClientOptions options) {
-    Cluster cluster = new Cluster(options);
+  public static Cluster connect(ConnectionSettings settings) {
+    Cluster cluster = new Cluster(settings);
     cluster.execute(
         () -> {
-          cluster.updateNodes(options.endpoints());
-          cluster.pollPeriodically();
+          cluster.updateEndpoints();
+          cluster.schedule(cluster::tick, TICK_INTERVAL.toNanos());
         });
     return cluster;
   }
@@ -161,7 +175,8 @@ public final class Cluster {
           if (!isClosed) {
             isClosed = true;
             listeners.forEach(Listener::onClose);
-            nodes.forEach(NodeConnection::close);
+            getEndpoints().forEach(Endpoint::close);
+            updateNodes();
             stopIoThread();
           }
         });
@@ -199,68 +214,34 @@ public final class Cluster {
     revision = Math.max(revision, observedRevision);
   }
 
-  /** Returns all nodes, in this client's order of preference. */
+  /** Returns the members, in id order. */
   public List<NodeConnection> getNodes() {
-    return nodes;
+    return members;
   }
 
   public @Nullable NodeConnection findNode(int nodeId) {
     return nodesById.get(nodeId);
   }
 
-  /**
-   * Returns the best connected node, or null if there is none. Health counts most, then differing
-   * from {@code failedNode}, then being among {@code preferredIds}.
-   */
-  public @Nullable NodeConnection chooseNode(
-      List<Integer> preferredIds, @Nullable NodeConnection failedNode) {
-    NodeConnection bestNode = null;
-    int bestScore = -1;
-    for (NodeConnection node : nodes) {
-      int score = (node.isHealthy() ? 4 : 0) + (node.equals(failedNode) ? 0 : 2);
-      for (Integer nodeId : preferredIds) {
-        score |= node.equals(nodesById.get(nodeId)) ? 1 : 0;
-      }
-      if (node.isConnected() && score > bestScore) {
-        bestNode = node;
-        bestScore = score;
-      }
-    }
-    return bestNode;
+  public NodeSelector getSelector() {
+    return selector;
   }
 
-  /** Like {@link #chooseNode} with a random preference, so that retries reach every node. */
-  public @Nullable NodeConnection chooseRandomNode(NodeConnection failedNode) {
-    if (!hasTopology()) {
-      return chooseNode(List.of(), failedNode);
+  /** Returns the status with which the nodes reject this client, as for an invalid token. */
+  public @Nullable Status findRejection() {
+    if (getEndpoints().stream().anyMatch(Endpoint::isConnected)) {
+      return null;
     }
-    NodeInfo info =
-        topology.getNodes(ThreadLocalRandom.current().nextInt(topology.getNodesCount()));
-    return chooseNode(List.of(info.getId()), failedNode);
+    return getEndpoints().stream()
+        .map(Endpoint::getFailure)
+        .filter(failure -> failure != null && Statuses.isPermanent(failure))
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Returns the error if the nodes reject this client altogether, as for an invalid token. */
-  public @Nullable FactdException findRejection() {
-    return !hasTopology() && lastError instanceof PermanentException ? lastError : null;
-  }
-
-  /** Returns the exception for a call that reached its deadline and changed nothing. */
-  public FactdException createTimeout(@Nullable FactdException lastCallError) {
-    FactdException rejection = findRejection();
-    if (rejection != null) {
-      return rejection;
-    }
-    if (lastCallError != null) {
-      return new RetryableException(
-          lastCallError.getCode(), "timed out; last error: " + lastCallError.getMessage());
-    }
-    boolean isConnected = hasTopology() && nodes.stream().anyMatch(NodeConnection::isConnected);
-    return new RetryableException(
-        ErrorCode.ERROR_CODE_UNAVAILABLE,
-        isConnected || lastError == null
-            ? "timed out with no response from "
-                + nodes.stream().map(NodeConnection::getAddress).toList()
-            : "timed out with no node available; last error: " + lastError.getMessage());
+  /** Returns the likely cause of a timeout: who does not respond, or why connections fail. */
+  public String describeConnectivity() {
+    return connectivity;
   }
 
   /** Asks the next node for its topology, unless a node was just asked. */
@@ -270,45 +251,43 @@ public final class Cluster {
       return;
     }
     pollNanos = nowNanos;
-    for (int count = 0; count < nodes.size(); count++) {
-      pollIndex = (pollIndex + 1) % nodes.size();
-      if (nodes.get(pollIndex).isConnected()) {
-        nodes.get(pollIndex).pollTopology();
-        return;
-      }
+    List<Endpoint> connected = getEndpoints().stream().filter(Endpoint::isConnected).toList();
+    if (!connected.isEmpty()) {
+      pollIndex = (pollIndex + 1) % connected.size();
+      connected.get(pollIndex).pollTopology();
     }
   }
 
   /** Adopts a topology that a node sent, unless a newer one is known. */
   public void acceptTopology(Topology received) {
-    if (!verifyClusterUid(received.getClusterUid())) {
+    if (isClosed) {
       return;
     }
-    long nowNanos = System.nanoTime();
-    boolean isOlder = received.getRevision() < topology.getRevision();
-    if (isClosed
-        || received.getShardsCount() == 0
-        || (isOlder && nowNanos - topologyNanos < TOPOLOGY_LIFETIME_NANOS)) {
+    if (isOwnCluster(received) && received.getShardsCount() > 0 && isAdoptable(received)) {
+      boolean isOlder = received.getRevision() < topology.getRevision();
+      revision = isOlder ? received.getRevision() : Math.max(revision, received.getRevision());
+      topology = received;
+      setMembers(received);
+    }
+    updateNodes();
+  }
+
+  /** Connects to the members in a node's status, whose topology may be too old for routing. */
+  public void acceptMembers(Topology received) {
+    if (isClosed) {
       return;
     }
-    revision = isOlder ? received.getRevision() : Math.max(revision, received.getRevision());
-    topology = received;
-    topologyNanos = nowNanos;
-    nodesById.clear();
-    if (options.isPinned()) {
-      nodesById.put(received.getNodeId(), nodes.get(0));
-    } else {
-      Map<String, NodeConnection> nodesByAddress =
-          updateNodes(received.getNodesList().stream().map(NodeInfo::getClientAddress).toList());
-      for (NodeInfo info : received.getNodesList()) {
-        nodesById.put(info.getId(), nodesByAddress.get(info.getClientAddress()));
-      }
+    if ((clusterUid == 0 || clusterUid == received.getClusterUid())
+        && received.getNodesCount() > 0
+        && received.getRevision() >= topology.getRevision()) {
+      setMembers(received);
     }
-    notifyChange();
+    updateNodes();
   }
 
   /** Binds this client to the first cluster that answers, and returns false for any other. */
-  private boolean verifyClusterUid(long receivedUid) {
+  boolean isOwnCluster(Topology received) {
+    long receivedUid = received.getClusterUid();
     if (clusterUid == 0 && receivedUid != 0) {
       clusterUid = receivedUid;
       channelFactory.setClusterUid(receivedUid);
@@ -323,12 +302,44 @@ public final class Cluster {
     return receivedUid == clusterUid;
   }
 
-  void recordError(FactdException error) {
-    // Keeps a rejection visible while other endpoints are merely unreachable.
-    if (findRejection() == null) {
-      lastError = error;
-      notifyChange();
-    }
+  Collection<Endpoint> getEndpoints() {
+    return endpointsByAddress.values();
+  }
+
+  @Nullable Endpoint findAdvertisedEndpoint(int nodeId) {
+    return endpointsByAddress.get(addressesByMemberId.get(nodeId));
+  }
+
+  /** Returns an endpoint at which the node itself answers, preferably its advertised one. */
+  @Nullable Endpoint findDirectEndpoint(int nodeId) {
+    Endpoint advertised = findAdvertisedEndpoint(nodeId);
+    return advertised != null && advertised.isConnectedTo(nodeId)
+        ? advertised
+        : getEndpoints().stream()
+            .filter(endpoint -> endpoint.isConnectedTo(nodeId))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Derives the nodes and their routes from the topology and the state of the endpoints. */
+  void updateNodes() {
+    Set<Integer> nodeIds = new HashSet<>(addressesByMemberId.keySet());
+    getEndpoints().stream()
+        .filter(Endpoint::isConnected)
+        .map(Endpoint::getNodeId)
+        .forEach(nodeIds::add);
+    nodeIds.forEach(id -> nodesById.computeIfAbsent(id, unused -> new NodeConnection(this, id)));
+    nodesById.values().forEach(NodeConnection::updateRoute);
+    nodesById.keySet().retainAll(nodeIds);
+    members =
+        nodesById.values().stream()
+            .filter(node -> addressesByMemberId.containsKey(node.getId()))
+            .toList();
+    // A node that is not a member, or not yet, can still describe itself.
+    boolean hasMember = members.stream().anyMatch(NodeConnection::isDirect);
+    selector.updateNodes(
+        hasMember ? members : List.copyOf(nodesById.values()), topology.getShardsList());
+    notifyChange();
   }
 
   /** Notifies the listeners in a later task, so that they are never reentered. */
@@ -339,50 +350,78 @@ public final class Cluster {
           () -> {
             isChangePending = false;
             if (!isClosed) {
+              connectivity = computeConnectivity();
               listeners.forEach(Listener::onChange);
             }
           });
     }
   }
 
-  private Map<String, NodeConnection> updateNodes(List<String> addresses) {
-    Map<String, NodeConnection> nodesByAddress = new LinkedHashMap<>();
-    for (NodeConnection node : nodes) {
-      if (addresses.contains(node.getAddress())) {
-        nodesByAddress.put(node.getAddress(), node);
-      } else {
-        node.close();
-      }
-    }
-    for (String address : addresses) {
-      if (!nodesByAddress.containsKey(address)) {
-        NodeConnection node = new NodeConnection(this, channelFactory, address);
-        nodesByAddress.put(address, node);
-        node.connect();
-      }
-    }
-    List<NodeConnection> orderedNodes = new ArrayList<>(nodesByAddress.values());
-    orderedNodes.sort(Comparator.comparing(NodeConnection::getAddress));
-    Collections.rotate(orderedNodes, rotation);
-    nodes = orderedNodes;
-    return nodesByAddress;
+  private void setMembers(Topology source) {
+    addressesByMemberId.clear();
+    source
+        .getNodesList()
+        .forEach(node -> addressesByMemberId.put(node.getId(), node.getClientAddress()));
+    updateEndpoints();
   }
 
-  private void pollPeriodically() {
-    if (nodes.stream().noneMatch(NodeConnection::isConnected)) {
-      // An endpoint may be a DNS name or a load balancer, which outlives every known node.
-      updateNodes(
-          Stream.concat(
-                  nodes.stream().map(NodeConnection::getAddress), options.endpoints().stream())
-              .toList());
+  /** One lagging node must not replace the topology, but a restored cluster must. */
+  private boolean isAdoptable(Topology received) {
+    long nowNanos = System.nanoTime();
+    if (!isReceivingOlderTopologies) {
+      olderTopologyNanos = nowNanos;
     }
-    refreshTopology();
-    for (NodeConnection node : nodes) {
-      if (!node.isHealthy()) {
-        node.getHealth().sendProbe();
-      }
+    isReceivingOlderTopologies =
+        received.getRevision() < topology.getRevision()
+            && nowNanos - olderTopologyNanos < TOPOLOGY_LIFETIME_NANOS
+            && members.stream().anyMatch(NodeConnection::isConnected);
+    return !isReceivingOlderTopologies;
+  }
+
+  /** A configured endpoint stays: it may be a load balancer, which outlives every known node. */
+  private void updateEndpoints() {
+    Set<String> addresses = new LinkedHashSet<>(settings.endpoints());
+    if (!settings.isPinned()) {
+      addresses.addAll(addressesByMemberId.values());
     }
-    schedule(this::pollPeriodically, POLL_INTERVAL_NANOS);
+    getEndpoints().stream()
+        .filter(endpoint -> !addresses.contains(endpoint.getAddress()))
+        .forEach(Endpoint::close);
+    endpointsByAddress.keySet().retainAll(addresses);
+    addresses.removeAll(endpointsByAddress.keySet());
+    for (String address : addresses) {
+      Endpoint endpoint = new Endpoint(this, channelFactory, address);
+      endpointsByAddress.put(address, endpoint);
+      endpoint.connect();
+    }
+  }
+
+  private String computeConnectivity() {
+    String failures =
+        getEndpoints().stream()
+            .map(Endpoint::getFailure)
+            .filter(Objects::nonNull)
+            .map(Status::getDescription)
+            .limit(MAX_DESCRIBED_ENDPOINT_COUNT)
+            .collect(joining("; "));
+    return failures.isEmpty() || (hasTopology() && selector.hasNode())
+        ? "no response from " + endpointsByAddress.keySet()
+        : "no node available; last error: " + failures;
+  }
+
+  private void tick() {
+    schedule(this::tick, TICK_INTERVAL.toNanos());
+    long nowNanos = System.nanoTime();
+    getEndpoints().forEach(Endpoint::tick);
+    if (listeners.stream().anyMatch(Listener::needsEveryNode)) {
+      members.forEach(NodeConnection::maintainRoute);
+      refreshTopology(); // A new member needs a stream before it leads a shard.
+    } else if (isReceivingOlderTopologies
+        || !hasTopology()
+        || nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
+      refreshTopology();
+    }
+    selector.measureNodes(nowNanos);
   }
 
   /** The quiet period lets the channels finish closing. */

@@ -1,180 +1,269 @@
 package dev.factd.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetTopologyRequest;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.stub.ClientCalls;
-import io.grpc.stub.StreamObserver;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The connection to one node, which is reestablished until it is closed. I/O thread only. */
+/**
+ * The route to one node: an endpoint at which the node itself answers, or else one whose node
+ * relays the calls. I/O thread only.
+ */
 public final class NodeConnection {
-  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeConnection.class);
+  private static final long RELAY_PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Above 1, because a pause of this process also expires a poll. */
-  private static final int MAX_POLL_TIMEOUT_COUNT = 3;
+  // A route that is silent for the first count of ticks is polled. At the second, others are
+  // probed.
+  private static final int POLL_TICK_COUNT = 3;
+  private static final int SUSPECT_TICK_COUNT = 5;
 
-  private static final int MAX_TIMEOUT_FACTOR = 8;
+  /**
+   * The route changes this long after a relay has answered. A node that has just resumed or
+   * restarted answers directly by then, and keeps its streams.
+   */
+  private static final int SWITCH_TICK_COUNT = 3;
+
+  /** A direct connection replaces a working relay once it has lasted this long. */
+  private static final int RETURN_TICK_COUNT = 25;
 
   private final Cluster cluster;
-  private final ChannelFactory channelFactory;
-  private final String address;
+  private final int id;
   private final NodeHealth health;
-  private ManagedChannel channel;
-  private boolean isConnected;
-  private boolean isClosed;
-  private boolean isPolling;
-  private int pollTimeoutCount;
-  private long connectionCount;
-  private int timeoutFactor = 1;
+  private final Set<NodeStream<?, ?>> streams = new HashSet<>();
+  private @Nullable Endpoint route;
+  private int silentTickCount;
+  private boolean hasConnected;
 
-  NodeConnection(Cluster cluster, ChannelFactory channelFactory, String address) {
+  /** An endpoint that has reached the node since the route fell silent. */
+  private @Nullable Endpoint alternative;
+
+  private int alternativeTickCount;
+  private boolean isProbingRelay;
+  private int relayIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+  private @Nullable Status relayFailure;
+
+  NodeConnection(Cluster cluster, int id) {
     this.cluster = cluster;
-    this.channelFactory = channelFactory;
-    this.address = address;
-    this.health = new NodeHealth(cluster, this);
-    this.channel = channelFactory.createChannel(address);
+    this.id = id;
+    health = new NodeHealth(System.nanoTime(), this::sendHealthProbe, cluster::notifyChange);
   }
 
-  public String getAddress() {
-    return address;
+  public int getId() {
+    return id;
   }
 
   public boolean isConnected() {
-    return isConnected;
+    return route != null;
   }
 
-  /** Returns whether the node is connected and completes barriers promptly. */
-  public boolean isHealthy() {
-    return isConnected && health.isResponsive();
+  /** Returns whether calls reach the node without a relay. */
+  public boolean isDirect() {
+    return route != null && route.isConnectedTo(id);
   }
 
   public NodeHealth getHealth() {
     return health;
   }
 
-  <Q, R> ClientCall<Q, R> createCall(MethodDescriptor<Q, R> method) {
-    return channel.newCall(method, CallOptions.DEFAULT);
-  }
-
-  /** Makes one attempt of a unary call. The callback's response is null if the call failed. */
+  /**
+   * Makes one attempt of a unary call, while the node is connected. The callback's response is null
+   * if the call failed.
+   */
   public <Q, R> void callOnce(
       MethodDescriptor<Q, R> method,
       Q request,
       long timeoutNanos,
       BiConsumer<@Nullable R, Status> callback) {
-    ClientCalls.asyncUnaryCall(
-        channel.newCall(
-            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)),
-        request,
-        new StreamObserver<R>() {
-          @Override
-          public void onNext(R response) {
-            callback.accept(response, Status.OK);
-          }
-
-          @Override
-          public void onError(Throwable error) {
-            callback.accept(null, Status.fromThrowable(error));
-          }
-
-          @Override
-          public void onCompleted() {}
-        });
+    requireNonNull(route).callOnce(id, method, request, timeoutNanos, callback);
   }
 
   /**
-   * Returns the timeout of a poll or probe. It doubles with each reconnection that timeouts caused,
-   * until a poll is fast again. Otherwise the clients of a slow node would keep it overloaded, and
-   * end their streams before any work completes.
+   * Like {@link #callOnce}, for a read from a node that may not be connected. The read then goes to
+   * the node's address and to a relay. The callback gets the first response or the last failure.
    */
-  long scaleTimeout(long baseNanos) {
-    return isConnected ? baseNanos * timeoutFactor : baseNanos;
+  public <Q, R> void readOnAnyRoute(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      BiConsumer<@Nullable R, Status> callback) {
+    Set<Endpoint> pendingRoutes = new HashSet<>();
+    (route != null
+            ? Stream.of(route)
+            : Stream.of(cluster.findAdvertisedEndpoint(id), chooseRelay()))
+        .filter(Objects::nonNull)
+        .forEach(pendingRoutes::add);
+    if (pendingRoutes.isEmpty()) {
+      callback.accept(null, Status.UNAVAILABLE.withDescription(describeFailure()));
+    }
+    for (Endpoint endpoint : pendingRoutes) {
+      endpoint.callOnce(
+          id,
+          method,
+          request,
+          timeoutNanos,
+          (response, status) -> {
+            if (pendingRoutes.remove(endpoint) && (response != null || pendingRoutes.isEmpty())) {
+              pendingRoutes.clear();
+              callback.accept(response, status);
+            }
+          });
+    }
   }
 
-  void connect() {
-    pollTopology();
-    watchState(channel);
+  /** Returns why the node is not connected. */
+  String describeFailure() {
+    Endpoint advertised = cluster.findAdvertisedEndpoint(id);
+    Status failure = advertised == null ? relayFailure : advertised.getFailure();
+    return failure == null ? "no response" : String.valueOf(failure.getDescription());
   }
 
-  /** Reads the node's topology. Repeated timeouts reveal a half-open connection. */
-  void pollTopology() {
-    if (isPolling) {
+  /** Returns the endpoint for a new stream, which ends when the route changes. */
+  Endpoint addStream(NodeStream<?, ?> stream) {
+    streams.add(stream);
+    return requireNonNull(route);
+  }
+
+  void removeStream(NodeStream<?, ?> stream) {
+    streams.remove(stream);
+  }
+
+  /** Drops a route that is disconnected, and takes a direct one if there is none. */
+  void updateRoute() {
+    if (route == null || !route.isConnected()) {
+      setRoute(cluster.findDirectEndpoint(id));
+    }
+  }
+
+  /** Monitors the route, and replaces it if it is silent while another reaches the node. */
+  void maintainRoute() {
+    Endpoint direct = cluster.findDirectEndpoint(id);
+    if (!isDirect()
+        && direct != null
+        && direct.getConnectedTickCount() >= RETURN_TICK_COUNT
+        && direct.getSilentTickCount() < POLL_TICK_COUNT) {
+      setRoute(direct);
+    }
+    if (direct != null && direct.getSilentTickCount() >= POLL_TICK_COUNT) {
+      direct.pollTopology();
+    }
+    silentTickCount =
+        route != null && isDirect() ? route.getSilentTickCount() : silentTickCount + 1;
+    if (route != null && silentTickCount < SUSPECT_TICK_COUNT) {
+      alternative = null;
+      if (silentTickCount >= POLL_TICK_COUNT) {
+        pollRoute();
+      }
+    } else if (alternative == null || !alternative.isConnected()) {
+      probeRelay(chooseRelay());
+    } else if (++alternativeTickCount >= SWITCH_TICK_COUNT) {
+      switchRoute(alternative);
+    }
+  }
+
+  /** Sends a request that a working route answers. A half-open connection then times out. */
+  void pollRoute() {
+    if (isDirect()) {
+      requireNonNull(route).pollTopology();
+    } else {
+      probeRelay(route);
+    }
+  }
+
+  /** Takes turns among the connected endpoints, except a direct route, which has its own polls. */
+  private @Nullable Endpoint chooseRelay() {
+    List<Endpoint> relays =
+        cluster.getEndpoints().stream()
+            .filter(endpoint -> endpoint.isConnected() && !(endpoint.equals(route) && isDirect()))
+            .toList();
+    return relays.isEmpty() ? null : relays.get(Math.floorMod(relayIndex++, relays.size()));
+  }
+
+  private void probeRelay(@Nullable Endpoint relay) {
+    if (relay == null || isProbingRelay) {
       return;
     }
-    isPolling = true;
-    long sentNanos = System.nanoTime();
-    callOnce(
+    isProbingRelay = true;
+    relay.callOnce(
+        id,
         FactdGrpc.getGetTopologyMethod(),
         GetTopologyRequest.getDefaultInstance(),
-        scaleTimeout(POLL_TIMEOUT_NANOS),
+        RELAY_PROBE_TIMEOUT_NANOS,
         (topology, status) -> {
-          isPolling = false;
-          pollTimeoutCount =
-              status.getCode() == Status.Code.DEADLINE_EXCEEDED ? pollTimeoutCount + 1 : 0;
-          if (isClosed) {
-            return;
-          }
-          if (topology != null) {
-            if (System.nanoTime() - sentNanos < POLL_TIMEOUT_NANOS / 4) {
-              timeoutFactor = 1;
-            }
-            cluster.acceptTopology(topology);
-            return;
-          }
-          cluster.recordError(Failures.createException(address, status));
-          if (pollTimeoutCount >= MAX_POLL_TIMEOUT_COUNT) {
-            timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
-            channel.shutdownNow();
-          } else if (pollTimeoutCount > 0) {
-            pollTopology();
+          isProbingRelay = false;
+          if (topology == null) {
+            relayFailure = status;
+          } else if (topology.getNodeId() == id && cluster.isOwnCluster(topology)) {
+            acceptRelay(relay);
           }
         });
   }
 
-  void close() {
-    isClosed = true;
-    isConnected = false;
-    channel.shutdownNow();
+  private void acceptRelay(Endpoint relay) {
+    Endpoint advertised = cluster.findAdvertisedEndpoint(id);
+    if (relay.equals(route)) {
+      silentTickCount = 0;
+    } else if (route == null && advertised == null && relay.isConnected()) {
+      setRoute(relay); // A pinned client has no direct connection to wait for.
+    } else {
+      alternative = relay;
+      alternativeTickCount = 0;
+    }
   }
 
-  private void watchState(ManagedChannel watchedChannel) {
-    if (isClosed) {
+  private void switchRoute(Endpoint relay) {
+    Endpoint silentEndpoint = isDirect() ? route : null;
+    LOGGER.info("Reaching node {} through {}: {}", id, relay.getAddress(), describeFailure());
+    setRoute(relay);
+    if (silentEndpoint != null) {
+      silentEndpoint.disconnect(
+          Status.UNAVAILABLE.withDescription("the node responds only through a relay"));
+    }
+  }
+
+  private void setRoute(@Nullable Endpoint newRoute) {
+    if (Objects.equals(route, newRoute)) {
       return;
     }
-    ConnectivityState state = watchedChannel.getState(!isConnected);
-    boolean wasConnected = isConnected;
-    isConnected = state == ConnectivityState.READY;
-    if (state == ConnectivityState.TRANSIENT_FAILURE
-        || state == ConnectivityState.SHUTDOWN
-        || (wasConnected && !isConnected)) {
-      cluster.schedule(this::replaceChannel, RECONNECT_DELAY_NANOS);
-    } else {
-      watchedChannel.notifyWhenStateChanged(state, () -> watchState(watchedChannel));
+    // The streams of a lost connection end by themselves, with its status.
+    if (route != null && route.isConnected()) {
+      streams.forEach(NodeStream::cancel);
     }
-    if (isConnected && !wasConnected && connectionCount++ > 0) {
-      health.recordReconnection();
+    route = newRoute;
+    alternative = null;
+    silentTickCount = 0;
+    if (newRoute != null && hasConnected) {
+      health.recordReconnection(System.nanoTime());
     }
-    if (isConnected != wasConnected) {
-      cluster.notifyChange();
-    }
+    hasConnected = true;
+    cluster.notifyChange();
   }
 
-  /** A new channel avoids gRPC's reconnection backoff, which grows from 1 s to 120 s. */
-  private void replaceChannel() {
-    if (!isClosed) {
-      channel.shutdownNow();
-      channel = channelFactory.createChannel(address);
-      pollTimeoutCount = 0;
-      connect();
+  private boolean sendHealthProbe() {
+    if (route == null) {
+      return false;
     }
+    callOnce(
+        FactdGrpc.getGetMethod(),
+        NodeHealth.PROBE,
+        NodeHealth.PROBE_TIMEOUT_NANOS,
+        // A rejection, as of a revoked token, is an answer too.
+        (response, status) ->
+            health.recordProbeResult(
+                System.nanoTime(), response != null || Statuses.isPermanent(status)));
+    return true;
   }
 }

@@ -1,126 +1,202 @@
 package dev.factd.client.internal;
 
-import dev.factd.protocol.FactdGrpc;
+import com.google.common.primitives.Longs;
 import dev.factd.protocol.GetRequest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
- * Detects a paused or partitioned node. I/O thread only.
+ * Measures one node, and derives the share of its usual calls that it should get. I/O thread only.
  *
  * <p>A slow request proves nothing, because it may wait for a repair, an election or a hold. So a
- * silent node gets a probe: an evidence read, which needs a barrier and nothing else.
+ * node is measured by probes: evidence reads, which need a barrier and nothing else. Their latency
+ * includes the network, the node's queues, and its distance from the root voters.
  */
 public final class NodeHealth {
-  private static final GetRequest PROBE = GetRequest.newBuilder().addKeys("factd.probe").build();
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  static final GetRequest PROBE = GetRequest.newBuilder().addKeys("factd.probe").build();
+  static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  // The bounds of the silence after which a node with outstanding requests is probed.
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** After an outage a node has a backlog, or code to compile. See journal/failover.md. */
-  private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A node in use is measured after this many requests, which bounds the cost of measuring. */
+  private static final int REQUESTS_PER_PROBE = 32;
 
-  /** A shorter stall is followed by no slow start. */
-  private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  // A slow start lasts 10 times the preceding fault, within these bounds. After an outage, a node
+  // has a backlog, or code to compile. See journal/failover.md.
+  private static final long MIN_SLOW_START_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long OUTAGE_SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Cluster cluster;
-  private final NodeConnection node;
+  /** A fault that recurs doubles the slow start up to this, so that calls do not flap. */
+  private static final long MAX_SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final BooleanSupplier probeSender;
+  private final Runnable changeListener;
+
+  /** The latencies of the last probes. A node is slow only if all of them were. */
+  private final long[] latencySamples = {Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE};
+
+  private long sampleCount;
   private boolean isResponsive = true;
-  private long changeNanos;
-
-  /** The node has completed no barrier for this client since it was reconnected. */
-  private boolean mayBeStarting;
-
-  private long slowStartEndNanos = System.nanoTime();
+  private boolean isSlow;
   private boolean isProbing;
-  private long probeNanos = System.nanoTime() - SILENCE_NANOS;
-  private long responseNanos = probeNanos;
+  private long unresponsiveStartNanos;
+  private long faultStartNanos;
+  private long recoveryNanos;
+  private long slowStartNanos;
+  private long probeNanos;
+  private long responseNanos;
+
+  /** The first request since {@code responseNanos}; before that time if there is none. */
+  private long requestNanos;
+
+  private int unprobedRequestCount;
   private long roundTripNanos = TimeUnit.MILLISECONDS.toNanos(1);
 
-  NodeHealth(Cluster cluster, NodeConnection node) {
-    this.cluster = cluster;
-    this.node = node;
+  /**
+   * @param probeSender returns whether it sent a probe, which ends in {@link #recordProbeResult}
+   * @param changeListener runs when {@link #isResponsive} changes
+   */
+  NodeHealth(long nowNanos, BooleanSupplier probeSender, Runnable changeListener) {
+    this.probeSender = probeSender;
+    this.changeListener = changeListener;
+    recoveryNanos = nowNanos;
+    probeNanos = nowNanos - MIN_SILENCE_NANOS;
+    responseNanos = probeNanos;
+    requestNanos = probeNanos;
   }
 
-  boolean isResponsive() {
+  /** Returns whether the node completes barriers in its usual time. */
+  public boolean isResponsive() {
     return isResponsive;
   }
 
-  /** Returns whether the node has been unresponsive for longer than a brief stall explains. */
   public boolean isUnresponsiveFor(long durationNanos, long nowNanos) {
-    return !isResponsive && nowNanos - changeNanos >= durationNanos;
+    return !isResponsive && nowNanos - unresponsiveStartNanos >= durationNanos;
   }
 
-  /** Returns the share of its usual lookups that the node should get, from 0 to 1. */
-  public double getLookupShare(long nowNanos) {
-    return mayBeStarting
-        ? 0
-        : Math.min(1, 1 - (double) (slowStartEndNanos - nowNanos) / SLOW_START_NANOS);
+  /** Returns the usual time of a request that needs only a barrier. */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
-  /** A restarted node accepts connections before it can answer. */
-  void recordReconnection() {
-    mayBeStarting = true;
-    setResponsive(false);
-    sendProbe();
+  public void recordRequest(long nowNanos) {
+    unprobedRequestCount++;
+    if (requestNanos - responseNanos <= 0) {
+      requestNanos = nowNanos;
+    }
   }
 
   /** Records a response that needed a barrier. {@code latencyNanos} bounds the round trip. */
   public void recordResponse(long nowNanos, long latencyNanos) {
     responseNanos = nowNanos;
     roundTripNanos += Math.min(0, latencyNanos - roundTripNanos) / 8;
-    setResponsive(true);
+    setState(nowNanos, true, isSlow);
   }
 
   /** Call every few milliseconds while a request sent at {@code sentNanos} has no response. */
   public void checkProgress(long nowNanos, long sentNanos) {
-    long silenceNanos = Math.min(nowNanos - sentNanos, nowNanos - responseNanos);
+    long silenceNanos =
+        Longs.min(nowNanos - sentNanos, nowNanos - responseNanos, nowNanos - requestNanos);
     if (!isProbing) {
-      if (isResponsive && silenceNanos > SILENCE_NANOS + roundTripNanos) {
-        sendProbe();
+      // The probes for a request that keeps waiting back off exponentially.
+      long allowedNanos =
+          Longs.constrainToRange(
+              responseNanos - requestNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+      if (isResponsive && silenceNanos > allowedNanos + roundTripNanos) {
+        sendProbe(nowNanos);
       }
-    } else if (Math.min(silenceNanos, nowNanos - probeNanos)
+    } else if (Math.min(nowNanos - responseNanos, nowNanos - probeNanos)
         > PROBE_MARGIN_NANOS + 2 * roundTripNanos) {
-      setResponsive(false);
+      setState(nowNanos, false, isSlow);
     }
   }
 
   /** Sends a probe, unless one is outstanding or was just sent. */
-  public void sendProbe() {
-    long sentNanos = System.nanoTime();
-    if (isProbing || !node.isConnected() || sentNanos - probeNanos < SILENCE_NANOS) {
-      return;
+  public void sendProbe(long nowNanos) {
+    if (!isProbing && nowNanos - probeNanos >= MIN_SILENCE_NANOS && probeSender.getAsBoolean()) {
+      isProbing = true;
+      probeNanos = nowNanos;
     }
-    isProbing = true;
-    probeNanos = sentNanos;
-    node.callOnce(
-        FactdGrpc.getGetMethod(),
-        PROBE,
-        node.scaleTimeout(PROBE_TIMEOUT_NANOS),
-        (response, status) -> {
-          isProbing = false;
-          // A rejection, as of a revoked token, is an answer too.
-          boolean hasAnswered = response != null || Failures.isPermanent(status);
-          if (hasAnswered) {
-            responseNanos = System.nanoTime();
-            // The cap keeps one pause of the node from delaying the detection of the next.
-            long sampleNanos =
-                Math.min(responseNanos - sentNanos, 2 * roundTripNanos + PROBE_MARGIN_NANOS);
-            roundTripNanos += (sampleNanos - roundTripNanos) / 4;
-          }
-          setResponsive(hasAnswered);
-        });
   }
 
-  private void setResponsive(boolean isResponsive) {
-    if (this.isResponsive != isResponsive) {
-      long nowNanos = System.nanoTime();
-      if (isResponsive && (mayBeStarting || isUnresponsiveFor(OUTAGE_NANOS, nowNanos))) {
-        mayBeStarting = false;
-        slowStartEndNanos = nowNanos + SLOW_START_NANOS;
-      }
-      this.isResponsive = isResponsive;
-      changeNanos = nowNanos;
-      cluster.notifyChange();
+  void recordProbeResult(long nowNanos, boolean hasAnswered) {
+    isProbing = false;
+    if (hasAnswered) {
+      responseNanos = nowNanos;
+      long latencyNanos = nowNanos - probeNanos;
+      latencySamples[(int) (sampleCount++ % latencySamples.length)] = latencyNanos;
+      // The cap keeps one pause of the node from delaying the detection of the next.
+      long cappedNanos = Math.min(latencyNanos, 2 * roundTripNanos + PROBE_MARGIN_NANOS);
+      roundTripNanos += (cappedNanos - roundTripNanos) / 4;
+    }
+    setState(nowNanos, hasAnswered, isSlow);
+  }
+
+  /** A restarted node accepts connections before it can answer. */
+  void recordReconnection(long nowNanos) {
+    setState(nowNanos, false, isSlow);
+    faultStartNanos = nowNanos - OUTAGE_SLOW_START_NANOS;
+    slowStartNanos = 0;
+    sendProbe(nowNanos);
+  }
+
+  /** Probes the node if it has had enough requests since the last call that returned true. */
+  boolean probeIfUsed(long nowNanos) {
+    if (unprobedRequestCount < REQUESTS_PER_PROBE) {
+      return false;
+    }
+    unprobedRequestCount = 0;
+    sendProbe(nowNanos);
+    return true;
+  }
+
+  /** Returns the lowest latency of the last probes, or {@code Long.MAX_VALUE} before the first. */
+  long getLatencyNanos() {
+    return Longs.min(latencySamples);
+  }
+
+  /** Marks the node as slow if each of its last probes took longer than {@code limitNanos}. */
+  void applyLatencyLimit(long nowNanos, long limitNanos) {
+    setState(
+        nowNanos,
+        isResponsive,
+        sampleCount >= latencySamples.length && getLatencyNanos() > limitNanos);
+  }
+
+  /** Returns the share of its usual calls that the node should get, from 0 to 1. */
+  double getShare(long nowNanos) {
+    if (!isResponsive || isSlow) {
+      return 0;
+    }
+    long elapsedNanos = nowNanos - recoveryNanos;
+    return slowStartNanos == 0 ? 1 : Math.min(1, (double) elapsedNanos / slowStartNanos);
+  }
+
+  private void setState(long nowNanos, boolean isNowResponsive, boolean isNowSlow) {
+    boolean wasHealthy = isResponsive && !isSlow;
+    boolean isHealthy = isNowResponsive && !isNowSlow;
+    if (wasHealthy && !isHealthy) {
+      faultStartNanos = nowNanos;
+    } else if (isHealthy && !wasHealthy) {
+      boolean isRecurring = faultStartNanos - recoveryNanos < slowStartNanos;
+      slowStartNanos =
+          Math.max(
+              isRecurring ? Math.min(2 * slowStartNanos, MAX_SLOW_START_NANOS) : 0,
+              Longs.constrainToRange(
+                  10 * (nowNanos - faultStartNanos),
+                  MIN_SLOW_START_NANOS,
+                  OUTAGE_SLOW_START_NANOS));
+      recoveryNanos = nowNanos;
+    }
+    isSlow = isNowSlow;
+    if (isResponsive != isNowResponsive) {
+      isResponsive = isNowResponsive;
+      unresponsiveStartNanos = nowNanos;
+      changeListener.run();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.factd.client.internal;
 
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -11,18 +12,23 @@ public abstract class NodeStream<Q, R> {
   public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
   private final NodeConnection node;
+  private final String address;
   private final ClientCall<Q, R> call;
   private boolean isWritable = true;
   private volatile boolean isOpen = true;
 
+  /** {@code node} must be connected. */
   protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method) {
     this.node = node;
-    call = node.createCall(method);
+    Endpoint endpoint = node.addStream(this);
+    address = endpoint.getAddress();
+    call = endpoint.getChannelTo(node.getId()).newCall(method, CallOptions.DEFAULT);
     // Callbacks are later tasks of this thread, so none runs before the subclass is constructed.
     call.start(
         new ClientCall.Listener<R>() {
           @Override
           public void onMessage(R response) {
+            endpoint.recordResponse();
             onResponse(response);
             call.request(1);
           }
@@ -31,7 +37,8 @@ public abstract class NodeStream<Q, R> {
           public void onClose(Status status, Metadata trailers) {
             isOpen = false;
             isWritable = false;
-            onEnd(status);
+            node.removeStream(NodeStream.this);
+            onEnd(Statuses.addContext(endpoint.getAddress(), status));
           }
         },
         new Metadata());
@@ -45,6 +52,11 @@ public abstract class NodeStream<Q, R> {
 
   public final NodeConnection getNode() {
     return node;
+  }
+
+  /** Returns the address of the connection that carries the stream. */
+  public final String getAddress() {
+    return address;
   }
 
   /** Becomes false before {@link #onEnd} runs. Any thread may call it. */

@@ -1,7 +1,5 @@
 package dev.factd.client.internal;
 
-import com.google.common.util.concurrent.RateLimiter;
-import dev.factd.client.FactdException;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,28 +13,34 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one stream open to every connected node. I/O thread only. */
+/** Keeps one stream open to every member, and logs why if it cannot. I/O thread only. */
 public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamSet.class);
-  private static final long CONNECT_WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final double OVERLOAD_WARNINGS_PER_SECOND = 0.1;
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // A problem is logged when it has lasted for the first count of checks, then at the second.
+  private static final int WARNING_DELAY_CHECK_COUNT = 5;
+  private static final int WARNING_INTERVAL_CHECK_COUNT = 60;
+
   private static final Duration REOPEN_INTERVAL = Duration.ofMillis(100);
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Cluster cluster;
   private final Function<NodeConnection, S> streamFactory;
-  private final Consumer<FactdException> failureHandler;
+  private final Consumer<Status> failureHandler;
   private final Map<NodeConnection, S> streams = new LinkedHashMap<>();
   private final PeriodicTask reopenTask;
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
-  private final RateLimiter overloadWarnings = RateLimiter.create(OVERLOAD_WARNINGS_PER_SECOND);
+
+  /** The status of a stream that ended since the last check. */
+  private @Nullable Status streamFailure;
+
+  private int failedCheckCount;
   private boolean isClosing;
 
   /** {@code failureHandler} receives errors that reopening a stream cannot resolve. */
   public StreamSet(
-      Cluster cluster,
-      Function<NodeConnection, S> streamFactory,
-      Consumer<FactdException> failureHandler) {
+      Cluster cluster, Function<NodeConnection, S> streamFactory, Consumer<Status> failureHandler) {
     this.cluster = cluster;
     this.streamFactory = streamFactory;
     this.failureHandler = failureHandler;
@@ -55,7 +59,7 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
       onClose();
     } else {
       cluster.addListener(this);
-      cluster.schedule(this::warnIfNeverConnected, CONNECT_WARNING_DELAY_NANOS);
+      cluster.schedule(this::checkConnections, CHECK_INTERVAL_NANOS);
     }
   }
 
@@ -72,14 +76,10 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
     streams.remove(stream.getNode());
     if (isClosing) {
       completeClosureIfEmpty();
-    } else if (Failures.isPermanent(status)) {
-      failureHandler.accept(Failures.createException(stream.getNode().getAddress(), status));
+    } else if (Statuses.isPermanent(status)) {
+      failureHandler.accept(status);
     } else {
-      if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED && overloadWarnings.tryAcquire()) {
-        LOGGER.warn(
-            "Reopening a stream that ended with {}",
-            Failures.describeStatus(stream.getNode().getAddress(), status));
-      }
+      streamFailure = status;
       reopenTask.start();
     }
   }
@@ -101,7 +101,7 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
 
   @Override
   public void onChange() {
-    FactdException rejection = cluster.findRejection();
+    Status rejection = cluster.findRejection();
     if (rejection != null) {
       failureHandler.accept(rejection);
     } else if (!isClosing && cluster.hasTopology()) {
@@ -116,15 +116,42 @@ public final class StreamSet<S extends NodeStream<?, ?>> implements Cluster.List
   @Override
   public void onClose() {
     closure.complete(null);
-    failureHandler.accept(Failures.createClosed());
+    failureHandler.accept(Statuses.CLOSED);
   }
 
-  private void warnIfNeverConnected() {
-    if (!isClosing && !cluster.hasTopology()) {
-      LOGGER.warn(
-          "Still connecting. Check the endpoints, and set caFile if and only if the nodes use TLS: {}",
-          cluster.createTimeout(null).getMessage());
+  @Override
+  public boolean needsEveryNode() {
+    return true;
+  }
+
+  private void checkConnections() {
+    if (isClosing) {
+      return;
     }
+    cluster.schedule(this::checkConnections, CHECK_INTERVAL_NANOS);
+    String problem = findProblem();
+    streamFailure = null;
+    if (problem == null) {
+      if (failedCheckCount >= WARNING_DELAY_CHECK_COUNT) {
+        LOGGER.info("Connected to every node again");
+      }
+      failedCheckCount = 0;
+    } else if (++failedCheckCount % WARNING_INTERVAL_CHECK_COUNT == WARNING_DELAY_CHECK_COUNT) {
+      LOGGER.warn("Still connecting after {} s. {}", failedCheckCount, problem);
+    }
+  }
+
+  private @Nullable String findProblem() {
+    if (cluster.getNodes().stream().noneMatch(NodeConnection::isConnected)) {
+      return "Check the endpoints, and set caFile if and only if the nodes use TLS: "
+          + cluster.describeConnectivity();
+    }
+    for (NodeConnection node : cluster.getNodes()) {
+      if (!node.isConnected()) {
+        return "Node " + node.getId() + " is unreachable: " + node.describeFailure();
+      }
+    }
+    return streamFailure == null ? null : "Streams end with " + streamFailure.getDescription();
   }
 
   private void completeClosureIfEmpty() {

@@ -1,94 +1,101 @@
 package dev.factd.client.internal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.client.FakeCluster;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeHealthTest {
-  private final FakeCluster servers = new FakeCluster(1);
-  private final Cluster cluster = Cluster.connect(servers.getOptions(0));
+  private long nowNanos;
+  private int probeCount;
+  private final NodeHealth health = new NodeHealth(nowNanos, () -> ++probeCount > 0, () -> {});
 
-  @AfterEach
-  void closeAll() {
-    cluster.close();
-    servers.close();
+  private void advanceClock(int millis) {
+    nowNanos += MILLISECONDS.toNanos(millis);
   }
 
-  private <T> T readNode(Function<NodeConnection, T> reader) {
-    return CompletableFuture.supplyAsync(
-            () -> reader.apply(cluster.getNodes().get(0)), cluster::execute)
-        .join();
+  private void runProbe(int latencyMillis, boolean hasAnswered) {
+    advanceClock(5);
+    health.sendProbe(nowNanos);
+    advanceClock(latencyMillis);
+    health.recordProbeResult(nowNanos, hasAnswered);
+    health.applyLatencyLimit(nowNanos, MILLISECONDS.toNanos(10));
   }
 
-  private void waitUntil(Function<NodeConnection, Boolean> condition) throws InterruptedException {
-    while (!readNode(condition)) {
-      Thread.sleep(5);
+  private double getShareAfter(int millis) {
+    return health.getShare(nowNanos + MILLISECONDS.toNanos(millis));
+  }
+
+  private void assertSlowStartOfFiveSeconds() {
+    assertThat(getShareAfter(0)).isZero();
+    runProbe(1, true);
+    assertThat(getShareAfter(1_000)).isBetween(0.19, 0.21);
+    assertThat(getShareAfter(5_000)).isEqualTo(1);
+  }
+
+  @Test
+  void shareOfARestartedNodeGrowsFromItsFirstBarrier() {
+    assertThat(getShareAfter(0)).isEqualTo(1);
+    health.recordReconnection(nowNanos);
+    assertThat(health.isResponsive()).isFalse();
+    assertSlowStartOfFiveSeconds();
+  }
+
+  @Test
+  void shareGrowsAgainAfterAnOutageWithoutADisconnection() {
+    runProbe(1, false);
+    advanceClock(500);
+    assertSlowStartOfFiveSeconds();
+  }
+
+  @Test
+  void silentNodeIsUnresponsiveWithinTwentyMilliseconds() {
+    health.recordRequest(0);
+    for (int tick = 0; tick < 10; tick++) {
+      advanceClock(2);
+      health.checkProgress(nowNanos, 0);
     }
-  }
-
-  private double getLookupShare(long nanos) {
-    return readNode(node -> node.getHealth().getLookupShare(nanos));
-  }
-
-  @Test
-  void lookupShareOfARestartedNodeGrowsFromItsFirstBarrier() throws Exception {
-    waitUntil(NodeConnection::isHealthy);
-    assertThat(getLookupShare(System.nanoTime())).isEqualTo(1);
-
-    servers.killNode(0);
-    waitUntil(node -> !node.isConnected());
-    servers.partitionedIds.add(0);
-    servers.restartNode(0);
-    waitUntil(NodeConnection::isConnected);
-    assertThat(readNode(NodeConnection::isHealthy)).isFalse();
-    assertThat(getLookupShare(System.nanoTime())).isZero();
-
-    assertSlowStartAfterHealing();
+    assertThat(probeCount).isEqualTo(1);
+    assertThat(health.isResponsive()).isFalse();
   }
 
   @Test
-  void lookupShareGrowsAgainAfterAnOutageWithoutADisconnection() throws Exception {
-    waitUntil(NodeConnection::isHealthy);
-
-    servers.partitionedIds.add(0);
-    waitUntil(
-        node -> {
-          node.getHealth().sendProbe();
-          return node.getHealth().isUnresponsiveFor(TimeUnit.SECONDS.toNanos(1), System.nanoTime());
-        });
-
-    assertSlowStartAfterHealing();
+  void probesForAWaitingRequestBackOff() {
+    health.recordRequest(0);
+    for (int tick = 0; tick < 5_000; tick++) {
+      advanceClock(2);
+      int previousCount = probeCount;
+      health.checkProgress(nowNanos, 0);
+      if (probeCount > previousCount) {
+        health.recordProbeResult(nowNanos, true);
+      }
+    }
+    assertThat(probeCount).isBetween(90, 110);
+    assertThat(getShareAfter(0)).isEqualTo(1);
   }
 
   @Test
-  void timeoutsGrowUntilASlowNodeAnswersAndShrinkWhenItIsFast() throws Exception {
-    waitUntil(node -> cluster.hasTopology());
-
-    servers.topologyDelay = Duration.ofMillis(2_200);
-    waitUntil(node -> node.scaleTimeout(1) > 1);
-    servers.revision = 101;
-    waitUntil(node -> cluster.getTopology().getRevision() == 101);
-    assertThat(readNode(node -> node.scaleTimeout(1)).longValue()).isGreaterThan(1);
-
-    servers.topologyDelay = Duration.ZERO;
-    waitUntil(node -> node.isConnected() && node.scaleTimeout(1) == 1);
+  void nodeLosesItsShareOnlyAfterThreeSlowProbes() {
+    runProbe(75, true);
+    runProbe(75, true);
+    assertThat(getShareAfter(0)).isEqualTo(1);
+    runProbe(75, true);
+    advanceClock(60_000);
+    assertSlowStartOfFiveSeconds();
   }
 
-  private void assertSlowStartAfterHealing() throws InterruptedException {
-    long beforeNanos = System.nanoTime();
-    servers.partitionedIds.remove(0);
-    waitUntil(NodeConnection::isHealthy);
-    long afterNanos = System.nanoTime();
-    assertThat(getLookupShare(beforeNanos + TimeUnit.SECONDS.toNanos(1))).isLessThan(0.21);
-    assertThat(getLookupShare(afterNanos + TimeUnit.SECONDS.toNanos(1))).isGreaterThan(0.19);
-    assertThat(getLookupShare(afterNanos + TimeUnit.SECONDS.toNanos(5))).isEqualTo(1);
+  @Test
+  void recurringStallsKeepTheShareLow() {
+    runProbe(1, false);
+    runProbe(1, true);
+    assertThat(getShareAfter(250)).isEqualTo(1);
+
+    for (int stall = 0; stall < 8; stall++) {
+      advanceClock(100);
+      runProbe(1, false);
+      runProbe(1, true);
+    }
+    assertThat(getShareAfter(1_000)).isLessThan(0.02);
+    assertThat(getShareAfter(60_000)).isEqualTo(1);
   }
 }

@@ -8,6 +8,7 @@ import dev.factd.server.runtime.FairIoLoop;
 import dev.factd.server.security.Authorizer;
 import io.grpc.BindableService;
 import io.grpc.Server;
+import io.grpc.ServerInterceptor;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.EventLoopGroup;
@@ -52,6 +53,7 @@ public final class GrpcServer implements Closeable {
       NodeApi node,
       LongSupplier clusterUid,
       Authorizer authorizer,
+      ServerInterceptor relay,
       @Nullable SslContext sslContext,
       BindableService... otherServices) {
     this.address = address;
@@ -77,6 +79,7 @@ public final class GrpcServer implements Closeable {
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
+            .intercept(relay)
             .intercept(streamLimiter)
             .intercept(new ClusterUidInterceptor(clusterUid))
             .intercept(new AuthorizationInterceptor(authorizer))

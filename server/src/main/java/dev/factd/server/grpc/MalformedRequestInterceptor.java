@@ -22,8 +22,6 @@ import java.util.List;
  * and answers UNKNOWN, which in this API means that a change may have been applied.
  */
 final class MalformedRequestInterceptor implements ServerInterceptor {
-  private MalformedRequestInterceptor() {}
-
   /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
   static ServerServiceDefinition wrapService(BindableService service) {
     ServerServiceDefinition original = service.bindService();

@@ -98,6 +98,7 @@ final class GrpcServerTest {
             node,
             () -> 0,
             (_, _) -> () -> grant.checkNotRevoked(),
+            new RelayInterceptor(0, node::getTopology, null, _ -> false),
             null);
     server.start();
     channel =

@@ -9,15 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.factd.cli.Main;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
 import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.LookupResult;
+import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +66,37 @@ class AuthorityReplacementTest {
     }
   }
 
+  /** The pinned worker reaches the other nodes through the relay, with TLS and its token. */
+  @Test
+  void runningClientAndWorkerPickUpTheNewAuthority() throws Exception {
+    Path active = generateCredentials("active");
+    Path newCaFile = generateCredentials("next").resolve("ca.pem");
+    Path clientCaFile = Files.copy(active.resolve("ca.pem"), directory.resolve("client.pem"));
+    List<String> keys = Fixtures.createKeys("quote/", 30);
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory.resolve("cluster"))
+                .setCredentialsDirectory(active)
+                .addServerArguments("--shards=3")
+                .startAndWait(TIMEOUT);
+        FactdClient client = connectToNode(cluster.getNode(0), clientCaFile);
+        Worker _ =
+            Worker.builder(createOptions(cluster.getNode(0), clientCaFile))
+                .register("quote", Fixtures.copyEvidence("rate"))
+                .start()) {
+      client.put("rate", encodeNumber(1));
+
+      Files.writeString(clientCaFile, Files.readString(newCaFile), StandardOpenOption.APPEND);
+      installCaFile(clientCaFile);
+      installNewCertificate(0);
+      cluster.getNode(0).restart();
+
+      client.defineAll(Fixtures.createDefinitions(keys, "quote"));
+      assertThat(client.lookupAll(keys, LookupOptions.waitFor(TIMEOUT)))
+          .extracting(LookupResult::getValue)
+          .containsOnly(encodeNumber(1));
+    }
+  }
+
   private Path generateCredentials(String name) {
     Path outputDirectory = directory.resolve(name);
     StringWriter output = new StringWriter();
@@ -99,11 +135,14 @@ class AuthorityReplacementTest {
   }
 
   private FactdClient connectToNode(LocalNode node, Path caFile) throws IOException {
-    return FactdClient.connect(
-        ClientOptions.of(node.getEndpoint())
-            .withPinned(true)
-            .withTimeout(TIMEOUT)
-            .withCaFile(caFile)
-            .withToken(Files.readString(directory.resolve("active/admin.token"))));
+    return FactdClient.connect(createOptions(node, caFile));
+  }
+
+  private ClientOptions createOptions(LocalNode node, Path caFile) throws IOException {
+    return ClientOptions.of(node.getEndpoint())
+        .withPinned(true)
+        .withTimeout(TIMEOUT)
+        .withCaFile(caFile)
+        .withToken(Files.readString(directory.resolve("active/admin.token")));
   }
 }

@@ -1,0 +1,211 @@
+package dev.factd.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Timers;
+import dev.factd.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished calls of one pipeline. It bounds their count, groups them in batches, and fails
+ * them at their deadline without the I/O thread's help. Thread-safe.
+ */
+final class PendingCalls<R, C extends Call<R>> {
+  interface FinishListener<C> {
+    /** Runs on any thread, before the future of {@code call} completes. */
+    void onFinish(C call, boolean isOutcomeUnknown);
+  }
+
+  /** A batch takes calls for this long, so a call's timeout is at most this much too short. */
+  private static final long MAX_BATCH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** If a user's callback blocks the thread that fails a batch, another continues after this. */
+  private static final long EXPIRY_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final Cluster cluster;
+  private final int maxPendingCount;
+  private final int maxBatchSize;
+  private final Runnable drainTask;
+  private final FinishListener<C> callListener;
+  private final Consumer<Batch<C>> batchListener;
+  private final AtomicLong finishedCount = new AtomicLong();
+
+  // The lock of this object guards the remaining fields.
+  private final Set<Batch<C>> batches = new HashSet<>();
+  private final Set<Batch<C>> unsentBatches = new LinkedHashSet<>();
+  private final Map<Object, Batch<C>> openBatchesByOptions = new HashMap<>();
+  private long admittedCount;
+
+  /** A lower bound of {@code finishedCount}, which spares most reads of that contended field. */
+  private long knownFinishedCount;
+
+  private boolean isDrainQueued;
+  private boolean hasFullBatch;
+
+  /**
+   * @param drainTask runs on the I/O thread when there is a first unsent call or full batch
+   * @param batchListener runs on any thread when the last call of a batch finishes
+   */
+  PendingCalls(
+      Cluster cluster,
+      int maxPendingCount,
+      int maxBatchSize,
+      Runnable drainTask,
+      FinishListener<C> callListener,
+      Consumer<Batch<C>> batchListener) {
+    this.cluster = cluster;
+    this.maxPendingCount = maxPendingCount;
+    this.maxBatchSize = maxBatchSize;
+    this.drainTask = drainTask;
+    this.callListener = callListener;
+    this.batchListener = batchListener;
+  }
+
+  /**
+   * Queues a call, or fails it and returns false. Calls with equal {@code options} keep their
+   * order.
+   */
+  boolean addCall(C call, Object options, long timeoutNanos) {
+    long nowNanos = System.nanoTime();
+    boolean needsDrain;
+    synchronized (this) {
+      if (!reserveCapacity()) {
+        call.completeExceptionally(
+            new RetryableException(
+                ErrorCode.ERROR_CODE_OVERLOADED,
+                "unfinished calls exceed maxPendingCount " + maxPendingCount));
+        return false;
+      }
+      Batch<C> batch = findOpenBatch(options, timeoutNanos, nowNanos);
+      batch.isSealed = batch.addCall(call) == maxBatchSize;
+      needsDrain = !isDrainQueued || (batch.isSealed && !hasFullBatch);
+      isDrainQueued = true;
+      hasFullBatch |= batch.isSealed;
+    }
+    if (needsDrain && !cluster.execute(drainTask)) {
+      failAll(Failures.createClosed());
+    }
+    return true;
+  }
+
+  synchronized boolean hasFullBatch() {
+    return hasFullBatch;
+  }
+
+  /** Seals and returns the batches that are not sent yet, oldest first. */
+  synchronized List<Batch<C>> takeUnsentBatches() {
+    List<Batch<C>> taken = new ArrayList<>(unsentBatches);
+    taken.forEach(this::sealBatch);
+    isDrainQueued = false;
+    hasFullBatch = false;
+    return taken;
+  }
+
+  /** Returns false if the call was already finished. */
+  boolean completeCall(Batch<C> batch, C call, R result) {
+    if (call.markFinished() == Call.FINISHED) {
+      return false;
+    }
+    removeCall(batch, call, false);
+    call.complete(result);
+    return true;
+  }
+
+  /** Fails a call with {@code error}, or with an unknown outcome if it may have been applied. */
+  void failCall(Batch<C> batch, C call, FactdException error) {
+    int unresolvedCount = call.markFinished();
+    if (unresolvedCount != Call.FINISHED) {
+      removeCall(batch, call, unresolvedCount > 0);
+      call.completeExceptionally(
+          unresolvedCount > 0
+              ? new UnknownOutcomeException(
+                  "the change may have been applied: " + error.getMessage())
+              : error);
+    }
+  }
+
+  void failAll(FactdException error) {
+    List<Batch<C>> failedBatches;
+    synchronized (this) {
+      takeUnsentBatches();
+      failedBatches = new ArrayList<>(batches);
+    }
+    for (Batch<C> batch : failedBatches) {
+      batch.getUnfinishedCalls().forEach(call -> failCall(batch, call, error));
+    }
+  }
+
+  private boolean reserveCapacity() {
+    if (admittedCount - knownFinishedCount >= maxPendingCount) {
+      knownFinishedCount = finishedCount.get();
+    }
+    boolean hasCapacity = admittedCount - knownFinishedCount < maxPendingCount;
+    admittedCount += hasCapacity ? 1 : 0;
+    return hasCapacity;
+  }
+
+  private Batch<C> findOpenBatch(Object options, long timeoutNanos, long nowNanos) {
+    Batch<C> openBatch = openBatchesByOptions.get(options);
+    if (openBatch != null
+        && !openBatch.isSealed
+        && openBatch.timeoutNanos == timeoutNanos
+        && nowNanos - openBatch.startNanos < Math.min(MAX_BATCH_AGE_NANOS, timeoutNanos / 16)) {
+      return openBatch;
+    }
+    Batch<C> batch = new Batch<>(options, nowNanos, timeoutNanos);
+    openBatchesByOptions.put(options, batch);
+    unsentBatches.add(batch);
+    batches.add(batch);
+    batch.timer = Timers.schedule(() -> expireBatch(batch), timeoutNanos);
+    return batch;
+  }
+
+  private synchronized void sealBatch(Batch<C> batch) {
+    batch.isSealed = true;
+    unsentBatches.remove(batch);
+    openBatchesByOptions.remove(batch.options, batch);
+  }
+
+  private void expireBatch(Batch<C> batch) {
+    sealBatch(batch);
+    List<C> calls = batch.getUnfinishedCalls();
+    if (calls.size() > 1) {
+      batch.timer = Timers.schedule(() -> expireBatch(batch), EXPIRY_REPEAT_NANOS);
+    }
+    // Many calls have the same cause, and stack traces are expensive.
+    Map<@Nullable FactdException, FactdException> timeoutsByCause = new HashMap<>();
+    for (C call : calls) {
+      failCall(batch, call, timeoutsByCause.computeIfAbsent(call.lastError, this::createTimeout));
+    }
+  }
+
+  private FactdException createTimeout(@Nullable FactdException cause) {
+    return cause == null
+        ? new RetryableException(
+            ErrorCode.ERROR_CODE_UNAVAILABLE, "timed out with " + cluster.describeConnectivity())
+        : new RetryableException(cause.getCode(), "timed out; last error: " + cause.getMessage());
+  }
+
+  private void removeCall(Batch<C> batch, C call, boolean isOutcomeUnknown) {
+    finishedCount.incrementAndGet();
+    callListener.onFinish(call, isOutcomeUnknown);
+    if (batch.removeCall(call)) {
+      synchronized (this) {
+        batches.remove(batch);
+      }
+      requireNonNull(batch.timer).cancel(false);
+      batchListener.accept(batch);
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package dev.factd.client;
+
+import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.NodeHealth;
+import dev.factd.client.internal.PeriodicTask;
+import dev.factd.protocol.ErrorCode;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes, retries and hedges one kind of call. A subclass only encodes attempts and decodes their
+ * responses. Any thread may add to {@link #pendingCalls}; the I/O thread owns the rest.
+ *
+ * <p>A call fails over when its node refuses it, and is hedged when its node is unresponsive. The
+ * timer visits nodes and due retries, so its cost does not grow with the count of waiting calls.
+ * See journal/sdk-calls.md.
+ */
+abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
+  /** What the pipelines of one client share. */
+  record Context(Cluster cluster, RetryBudget budget, int maxPendingCount) {}
+
+  /**
+   * @param hedgeDelay how long a node must be unresponsive before its calls also go to another
+   * @param isChange an unanswered attempt makes the outcome of its calls unknown
+   */
+  record Policy(int maxBatchSize, Duration hedgeDelay, boolean isChange) {}
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(2);
+  private static final long REFUSAL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bounds the time of a tick. */
+  private static final int MAX_HEDGES_PER_TICK = 256;
+
+  final Cluster cluster;
+  final PendingCalls<R, C> pendingCalls;
+  private final Policy policy;
+  private final RetryBudget budget;
+  private final RetryQueue<C> retries;
+  private final PeriodicTask tickTask;
+
+  /** The attempts that are neither answered nor superseded, oldest first. */
+  private final Map<NodeConnection, Set<Attempt<C>>> attemptsByNode = new HashMap<>();
+
+  Pipeline(Context context, Policy policy) {
+    this.policy = policy;
+    cluster = context.cluster();
+    budget = context.budget();
+    retries = new RetryQueue<>(budget, System.nanoTime());
+    tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
+    pendingCalls =
+        new PendingCalls<>(
+            cluster,
+            context.maxPendingCount(),
+            policy.maxBatchSize(),
+            this::handleSubmissions,
+            this::releaseCall,
+            batch -> runOnIoThread(() -> List.copyOf(batch.attempts).forEach(this::closeAttempt)));
+  }
+
+  /**
+   * Sends {@code calls}. The response to each index goes to {@link #handleAnswer} or {@link
+   * #handleFailure}, in a later task.
+   */
+  abstract void sendAttempt(Attempt<C> attempt, List<C> calls);
+
+  /** Returns the function that assigns a call to one of {@code rankedNodes}. */
+  Function<C, NodeConnection> createRouter(List<NodeConnection> rankedNodes) {
+    return call -> rankedNodes.get(0);
+  }
+
+  /** Receives new calls in order, and returns those to send now. */
+  List<C> acceptCalls(Batch<C> batch, List<C> calls) {
+    return calls;
+  }
+
+  /** Runs on any thread, before the future of {@code call} completes. */
+  void releaseCall(C call, boolean isOutcomeUnknown) {}
+
+  /** Returns whether an unanswered attempt must be repeated, even if its node is responsive. */
+  boolean isMisrouted(Attempt<C> attempt, long nowNanos) {
+    return false;
+  }
+
+  /** Runs when calls were submitted. An override may delay {@link #sendSubmissions}. */
+  void handleSubmissions() {
+    sendSubmissions();
+  }
+
+  /** Call it once, on the I/O thread. */
+  final void start() {
+    cluster.addListener(this);
+  }
+
+  @Override
+  public void onChange() {
+    Status rejection = cluster.findRejection();
+    if (rejection != null) {
+      pendingCalls.failAll(FactdException.fromStatus(rejection));
+    }
+    sendSubmissions();
+    if (!retries.isEmpty()) {
+      tickTask.start();
+    }
+  }
+
+  @Override
+  public final void onClose() {
+    pendingCalls.failAll(Failures.createClosed());
+  }
+
+  final void sendSubmissions() {
+    if (cluster.isClosed()) {
+      onClose();
+    } else if (canSend()) {
+      for (Batch<C> batch : pendingCalls.takeUnsentBatches()) {
+        sendCalls(batch, acceptCalls(batch, batch.getUnfinishedCalls()), AttemptHistory.EMPTY);
+      }
+    }
+  }
+
+  /** Sends one attempt to each node that the router chooses, or queues a retry if there is none. */
+  final void sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history) {
+    long nowNanos = System.nanoTime();
+    if (calls.isEmpty() || batch.getRemainingNanos(nowNanos) <= 0) {
+      return;
+    }
+    List<NodeConnection> rankedNodes = rankNodes(history, nowNanos);
+    if (rankedNodes.isEmpty()
+        || isRetryFutile(batch, calls, history, rankedNodes.get(0), nowNanos)) {
+      RetryQueue.Retry<C> retry = retries.addRetry(batch, history.addDelay(), false, nowNanos);
+      calls.forEach(call -> retries.addCall(retry, call));
+    } else {
+      Function<C, NodeConnection> router = createRouter(rankedNodes);
+      Map<NodeConnection, List<C>> callsByNode = new HashMap<>();
+      for (C call : calls) {
+        callsByNode.computeIfAbsent(router.apply(call), node -> new ArrayList<>()).add(call);
+      }
+      callsByNode.forEach(
+          (node, nodeCalls) -> {
+            Attempt<C> attempt = new Attempt<>(batch, nodeCalls, node, history, nowNanos);
+            batch.attempts.add(attempt);
+            getAttempts(node).add(attempt);
+            node.getHealth().recordRequest(nowNanos);
+            sendAttempt(attempt, nodeCalls);
+          });
+    }
+    tickTask.start();
+  }
+
+  /** Completes the call at {@code index}, unless another attempt or the deadline came first. */
+  final void handleAnswer(Attempt<C> attempt, int index, R result) {
+    C call = takeCall(attempt, index);
+    if (call != null && pendingCalls.completeCall(attempt.batch, call, result)) {
+      budget.recordAnswer(attempt.history.attemptCount() > 0);
+    }
+  }
+
+  /**
+   * Retries the call at {@code index}, or fails it if the error is permanent or it is excess load.
+   */
+  final void handleFailure(Attempt<C> attempt, int index, FactdException error, long nowNanos) {
+    C call = takeCall(attempt, index);
+    if (call == null || call.isFinished()) {
+      return;
+    }
+    attempt.hasFailed = true;
+    if (error instanceof PermanentException) {
+      pendingCalls.failCall(attempt.batch, call, error);
+      return;
+    }
+    if (attempt.batch.getRemainingNanos(nowNanos) <= 0) {
+      return; // The timer reports the previous error, which says more than the expiry.
+    }
+    call.lastError = error;
+    if (attempt.isSuperseded) {
+      return;
+    }
+    boolean isOverload = error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED;
+    if (isOverload && retries.recordOverload(attempt.batch, nowNanos) && call.isSheddable) {
+      pendingCalls.failCall(attempt.batch, call, error);
+      return;
+    }
+    if (attempt.retry == null || !attempt.retry.acceptsCalls()) {
+      attempt.retry = addRetry(attempt, isOverload, nowNanos);
+    }
+    retries.addCall(attempt.retry, call);
+  }
+
+  final void runOnIoThread(Runnable task) {
+    if (cluster.isIoThread()) {
+      task.run();
+    } else {
+      cluster.execute(task);
+    }
+  }
+
+  /** A change needs the topology's revision, and its cluster uid. */
+  private boolean canSend() {
+    return cluster.getSelector().hasNode() && (cluster.hasTopology() || !policy.isChange());
+  }
+
+  private List<NodeConnection> rankNodes(AttemptHistory history, long nowNanos) {
+    return cluster
+        .getSelector()
+        .rankNodes(history.failedNodes(), history.findOccupiedNodes(), nowNanos);
+  }
+
+  /**
+   * Returns true for a change that {@code node} would probably refuse only after the deadline. That
+   * attempt would turn a definite refusal into an unknown outcome.
+   */
+  private boolean isRetryFutile(
+      Batch<C> batch, List<C> calls, AttemptHistory history, NodeConnection node, long nowNanos) {
+    boolean isUntried = !history.failedNodes().isEmpty() && !history.failedNodes().contains(node);
+    return policy.isChange()
+        && history.failureLatencyNanos() > 0
+        && !(isUntried && node.getHealth().isResponsive())
+        && batch.getRemainingNanos(nowNanos)
+            < 2 * history.failureLatencyNanos() + REFUSAL_MARGIN_NANOS
+        && calls.stream().noneMatch(Call::mayBeApplied);
+  }
+
+  private RetryQueue.Retry<C> addRetry(Attempt<C> attempt, boolean isOverload, long nowNanos) {
+    if (!isOverload) {
+      attempt.node.getHealth().sendProbe(nowNanos);
+      cluster.refreshTopology();
+    }
+    // Any other node would only forward a change to the same overloaded leader.
+    boolean avoidsNode = !(isOverload && policy.isChange());
+    AttemptHistory history =
+        attempt.history.addFailure(attempt.node, avoidsNode, nowNanos - attempt.sentNanos);
+    tickTask.start();
+    return retries.addRetry(attempt.batch, history, isOverload, nowNanos);
+  }
+
+  private boolean tick() {
+    long nowNanos = System.nanoTime();
+    budget.advanceTime(nowNanos);
+    if (!canSend()) {
+      return false; // onChange starts the timer again.
+    }
+    attemptsByNode.values().removeIf(Set::isEmpty);
+    List.copyOf(attemptsByNode.keySet()).forEach(node -> checkNode(node, nowNanos));
+    retries.sendRetries(nowNanos, this::sendCalls);
+    return !attemptsByNode.isEmpty() || !retries.isEmpty();
+  }
+
+  /** Hedges the stalled attempts of a node. They stay outstanding, and the first answer wins. */
+  private void checkNode(NodeConnection node, long nowNanos) {
+    Set<Attempt<C>> attempts = getAttempts(node);
+    NodeHealth health = node.getHealth();
+    health.checkProgress(nowNanos, attempts.iterator().next().sentNanos);
+    boolean isUnresponsive = health.isUnresponsiveFor(policy.hedgeDelay().toNanos(), nowNanos);
+    for (int count = Math.min(attempts.size(), MAX_HEDGES_PER_TICK); count > 0; count--) {
+      Attempt<C> attempt = attempts.iterator().next();
+      if (isMisrouted(attempt, nowNanos)) {
+        attempt.hasFailed = true;
+      } else if (!isUnresponsive) {
+        return;
+      }
+      if (!retries.hasBudget(nowNanos)) {
+        return;
+      }
+      attempts.remove(attempt);
+      AttemptHistory history = attempt.history.addHedge(attempt);
+      if (hasResponsiveNode(history, nowNanos)) {
+        List<C> calls = attempt.getUnansweredCalls();
+        retries.takeBudget(calls.size(), nowNanos);
+        attempt.isSuperseded = true;
+        sendCalls(attempt.batch, calls, history);
+      } else {
+        attempts.add(attempt); // The next tick examines the next attempt.
+        return;
+      }
+    }
+  }
+
+  private boolean hasResponsiveNode(AttemptHistory history, long nowNanos) {
+    List<NodeConnection> rankedNodes = rankNodes(history, nowNanos);
+    return !rankedNodes.isEmpty() && rankedNodes.get(0).getHealth().isResponsive();
+  }
+
+  private @Nullable C takeCall(Attempt<C> attempt, int index) {
+    C call = attempt.takeCall(index);
+    if (attempt.isAnswered()) {
+      closeAttempt(attempt);
+    }
+    return call;
+  }
+
+  private void closeAttempt(Attempt<C> attempt) {
+    if (attempt.batch.attempts.remove(attempt)) {
+      getAttempts(attempt.node).remove(attempt);
+      attempt.closeListener.run();
+    }
+  }
+
+  private Set<Attempt<C>> getAttempts(NodeConnection node) {
+    return attemptsByNode.computeIfAbsent(node, unused -> new LinkedHashSet<>());
+  }
+}

@@ -1,0 +1,153 @@
+package dev.factd.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds failed calls until their backoff has passed and the budget allows a retry. I/O thread only.
+ */
+final class RetryQueue<C extends Call<?>> {
+  /** Calls of one batch that failed in the same attempt. */
+  static final class Retry<C extends Call<?>> {
+    final Batch<C> batch;
+    final AttemptHistory history;
+    private final long dueNanos;
+    private final boolean isFree;
+    private List<C> calls = new ArrayList<>();
+    private boolean isDue;
+
+    private Retry(Batch<C> batch, AttemptHistory history, long dueNanos, boolean isFree) {
+      this.batch = batch;
+      this.history = history;
+      this.dueNanos = dueNanos;
+      this.isFree = isFree;
+    }
+
+    boolean acceptsCalls() {
+      return !isDue;
+    }
+  }
+
+  interface Sender<C extends Call<?>> {
+    void sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history);
+  }
+
+  // The backoff doubles from 2 to 32 ms, and is 8 times as long after an overload refusal.
+  private static final long BACKOFF_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final int OVERLOAD_BACKOFF_SHIFT = 3;
+
+  /** One call in this time needs no token, so other queues cannot starve this one. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A shorter overload is treated as a burst, whose calls all wait for their retries. */
+  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** An overload has ended when a node has refused no call for this time. */
+  private static final long OVERLOAD_END_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** No call is shed while at most this many wait without a token. */
+  private static final int MAX_UNFUNDED_CALL_COUNT = 64;
+
+  private final RetryBudget budget;
+  private final Queue<Retry<C>> delayedRetries =
+      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
+  private final Queue<Retry<C>> dueRetries = new ArrayDeque<>();
+  private int callCount;
+  private long sendNanos;
+  private long overloadStartNanos;
+  private long overloadRefusalNanos;
+
+  RetryQueue(RetryBudget budget, long nowNanos) {
+    this.budget = budget;
+    sendNanos = nowNanos;
+    overloadRefusalNanos = nowNanos - OVERLOAD_END_NANOS;
+  }
+
+  boolean isEmpty() {
+    return delayedRetries.isEmpty() && dueRetries.isEmpty();
+  }
+
+  /**
+   * Records an overload refusal of a call in {@code batch}. Returns whether the call is excess
+   * load: it was submitted during a lasting overload, and the budget does not cover its retry.
+   */
+  boolean recordOverload(Batch<C> batch, long nowNanos) {
+    if (nowNanos - overloadRefusalNanos >= OVERLOAD_END_NANOS) {
+      overloadStartNanos = nowNanos;
+    }
+    overloadRefusalNanos = nowNanos;
+    return batch.startNanos - overloadStartNanos > MAX_BURST_NANOS
+        && callCount >= budget.getTokenCount() + MAX_UNFUNDED_CALL_COUNT;
+  }
+
+  /** Starts the backoff of a retry, which has no calls yet. */
+  Retry<C> addRetry(Batch<C> batch, AttemptHistory history, boolean isOverload, long nowNanos) {
+    int shift =
+        Math.min(history.attemptCount(), MAX_BACKOFF_SHIFT)
+            + (isOverload ? OVERLOAD_BACKOFF_SHIFT : 0);
+    long maxDelayNanos = BACKOFF_UNIT_NANOS << shift;
+    long delayNanos = ThreadLocalRandom.current().nextLong(maxDelayNanos / 2, maxDelayNanos);
+    // The first failover only moves load from one node to another.
+    boolean isFree = !isOverload && history.attemptCount() <= 1;
+    Retry<C> retry = new Retry<>(batch, history, nowNanos + delayNanos, isFree);
+    delayedRetries.add(retry);
+    return retry;
+  }
+
+  void addCall(Retry<C> retry, C call) {
+    retry.calls.add(call);
+    callCount++;
+  }
+
+  /** Returns whether a call may be retried or hedged now. */
+  boolean hasBudget(long nowNanos) {
+    return budget.getTokenCount() > 0 || nowNanos - sendNanos >= MAX_IDLE_NANOS;
+  }
+
+  /**
+   * Pays for up to {@code requestedCount} calls after {@link #hasBudget}, and returns the count.
+   */
+  int takeBudget(int requestedCount, long nowNanos) {
+    sendNanos = nowNanos;
+    return Math.max(1, budget.takeTokens(requestedCount));
+  }
+
+  /** Passes the calls that may be retried now to {@code sender}, oldest first. */
+  void sendRetries(long nowNanos, Sender<C> sender) {
+    while (!delayedRetries.isEmpty() && nowNanos - delayedRetries.element().dueNanos >= 0) {
+      Retry<C> retry = delayedRetries.remove();
+      retry.isDue = true;
+      if (retry.isFree) {
+        sendCalls(retry, retry.calls.size(), sender);
+      } else {
+        dueRetries.add(retry);
+      }
+    }
+    while (!dueRetries.isEmpty() && hasBudget(nowNanos)) {
+      Retry<C> retry = dueRetries.element();
+      callCount -= retry.calls.size();
+      retry.calls = Batch.selectUnfinished(retry.calls);
+      callCount += retry.calls.size();
+      if (!retry.calls.isEmpty()) {
+        sendCalls(retry, takeBudget(retry.calls.size(), nowNanos), sender);
+      }
+      if (retry.calls.isEmpty()) {
+        dueRetries.remove();
+      }
+    }
+  }
+
+  private void sendCalls(Retry<C> retry, int count, Sender<C> sender) {
+    List<C> head = retry.calls.subList(0, count);
+    List<C> calls = Batch.selectUnfinished(head);
+    head.clear();
+    callCount -= count;
+    sender.sendCalls(retry.batch, calls, retry.history);
+  }
+}

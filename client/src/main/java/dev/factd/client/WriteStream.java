@@ -1,0 +1,144 @@
+package dev.factd.client;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.NodeStream;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes the writes for one node, and matches responses to them. I/O thread only. */
+final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
+  private record SentWrite(Attempt<PendingWrite> attempt, int index, PendingWrite write) {}
+
+  private final WritePipeline pipeline;
+
+  /** After a change of the leader, a write can have several attempts here. */
+  private final ListMultimap<Long, SentWrite> writesBySequence = LinkedListMultimap.create();
+
+  private final RefusalCache refusals = new RefusalCache(getAddress());
+  private boolean hasResponded;
+
+  WriteStream(WritePipeline pipeline, NodeConnection node) {
+    super(node, FactdGrpc.getStreamWritesMethod());
+    this.pipeline = pipeline;
+  }
+
+  void sendAttempt(Attempt<PendingWrite> attempt, List<PendingWrite> writes) {
+    List<Long> sequences = new ArrayList<>(writes.size());
+    WriteRequests.Builder message = WriteRequests.newBuilder();
+    int byteCount = 0;
+    for (int index = 0; index < writes.size(); index++) {
+      PendingWrite write = writes.get(index);
+      if (write.recordChangeSent()) {
+        sequences.add(write.sequence);
+        writesBySequence.put(write.sequence, new SentWrite(attempt, index, write));
+        message.addRequests(write.request);
+        byteCount += write.byteCount;
+      }
+      if (byteCount >= TARGET_MESSAGE_BYTES || index == writes.size() - 1) {
+        sendRequest(
+            message.setTimeoutMs(attempt.batch.getRemainingMillis(attempt.sentNanos)).build());
+        message.clear();
+        byteCount = 0;
+      }
+    }
+    attempt.closeListener = () -> removeUnansweredWrites(attempt, sequences);
+  }
+
+  @Override
+  protected void onResponse(WriteResponses responses) {
+    hasResponded = true;
+    long nowNanos = System.nanoTime();
+    for (WriteResponse response : responses.getResponsesList()) {
+      pipeline.cluster.observeRevision(response.getRevision());
+      List<SentWrite> candidates = writesBySequence.get(response.getSequence());
+      if (candidates.isEmpty()) {
+        continue;
+      }
+      // A response does not name its attempt. Only a failure of the newest one causes a retry.
+      SentWrite sent = candidates.remove(candidates.size() - 1);
+      if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+          || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
+        getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
+        pipeline.handleAnswer(sent.attempt(), sent.index(), response);
+      } else {
+        pipeline.handleFailure(
+            sent.attempt(), sent.index(), resolveFailure(sent, response), nowNanos);
+      }
+    }
+  }
+
+  @Override
+  protected void onEnd(Status status) {
+    pipeline.removeStream(this);
+    long nowNanos = System.nanoTime();
+    FactdException error = FactdException.fromStatus(status);
+    // A node checks credentials before it reads the stream's first message.
+    boolean isStreamRejected =
+        !hasResponded && error.getCode() == ErrorCode.ERROR_CODE_ACCESS_DENIED;
+    for (SentWrite sent : List.copyOf(writesBySequence.values())) {
+      if (isStreamRejected) {
+        sent.write().recordChangeRefused();
+      }
+      pipeline.handleFailure(sent.attempt(), sent.index(), error, nowNanos);
+    }
+  }
+
+  private void removeUnansweredWrites(Attempt<PendingWrite> attempt, List<Long> sequences) {
+    if (!attempt.isAnswered()) {
+      for (Long sequence : sequences) {
+        writesBySequence.get(sequence).removeIf(sent -> sent.attempt().equals(attempt));
+      }
+    }
+  }
+
+  /** Records whether the attempt may have been applied, and returns its error. */
+  private FactdException resolveFailure(SentWrite sent, WriteResponse response) {
+    PendingWrite write = sent.write();
+    ErrorDetail detail = response.getError();
+    if (detail.getCode() != ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN
+        && response.getOutcome() != WriteOutcome.UNRECOGNIZED) {
+      write.recordChangeRefused();
+    }
+    if (response.hasError()) {
+      return refusals.getException(detail.getCode(), detail.getMessage());
+    }
+    return switch (response.getOutcome()) {
+      case WRITE_OUTCOME_HISTORY_EXPIRED -> {
+        FactdException error =
+            refusals.getException(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "base_revision "
+                    + write.request.getId().getBaseRevision()
+                    + " is older than the retry history");
+        if (!pipeline.renewId(write)) {
+          pipeline.pendingCalls.failCall(sent.attempt().batch, write, error);
+        }
+        yield error;
+      }
+      case WRITE_OUTCOME_HASH_COLLISION ->
+          createRejection(
+              "key '%s' has the same 64-bit hash as another stored key"
+                  .formatted(write.keys.get(response.getFailedIndex())));
+      case WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES ->
+          createRejection(
+              "the write would exceed the limit of %s hold policies"
+                  .formatted(Limits.MAX_HOLD_POLICY_COUNT));
+      default -> createRejection("unrecognized outcome " + response.getOutcomeValue());
+    };
+  }
+
+  private static FactdException createRejection(String message) {
+    return new PermanentException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, message);
+  }
+}

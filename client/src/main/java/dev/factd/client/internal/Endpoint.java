@@ -1,0 +1,291 @@
+package dev.factd.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.Headers;
+import dev.factd.protocol.Topology;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one address, which is reestablished until it is closed. It counts as connected
+ * once a node has identified itself on it. I/O thread only.
+ */
+final class Endpoint {
+  private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** A connection that ignores a poll for this many ticks is considered half-open. */
+  private static final int MIN_TIMEOUT_TICK_COUNT = 30;
+
+  private static final int MAX_TIMEOUT_TICK_COUNT = 8 * MIN_TIMEOUT_TICK_COUNT;
+
+  private final Cluster cluster;
+  private final ChannelFactory channelFactory;
+  private final String address;
+
+  /** Null between two connection attempts. */
+  private @Nullable ManagedChannel channel;
+
+  private boolean isConnected;
+  private boolean isClosed;
+  private boolean isPolling;
+  private int nodeId;
+
+  /** Why the last connection failed. Null while connected, and during the first attempt. */
+  private @Nullable Status failure;
+
+  private long outageStartNanos = System.nanoTime();
+  private int silentTickCount;
+  private int connectedTickCount;
+  private int unansweredTickCount;
+
+  /**
+   * Doubles with each timeout of an established connection. Otherwise the reconnections of many
+   * clients would keep a slow node overloaded. See journal/failover.md.
+   */
+  private int timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
+
+  Endpoint(Cluster cluster, ChannelFactory channelFactory, String address) {
+    this.cluster = cluster;
+    this.channelFactory = channelFactory;
+    this.address = address;
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isConnected() {
+    return isConnected;
+  }
+
+  /** Returns whether node {@code expectedId} answered the last poll. */
+  boolean isConnectedTo(int expectedId) {
+    return isConnected && nodeId == expectedId;
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  @Nullable Status getFailure() {
+    return failure;
+  }
+
+  int getSilentTickCount() {
+    return silentTickCount;
+  }
+
+  int getConnectedTickCount() {
+    return connectedTickCount;
+  }
+
+  void recordResponse() {
+    silentTickCount = 0;
+    unansweredTickCount = 0;
+  }
+
+  /** Returns a channel whose calls node {@code targetId} serves. Call it only while connected. */
+  Channel getChannelTo(int targetId) {
+    Metadata headers = new Metadata();
+    headers.put(Headers.NODE_ID, Integer.toString(targetId));
+    return ClientInterceptors.intercept(
+        requireNonNull(channel), MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  /** See {@link NodeConnection#callOnce}. A call waits for a connection attempt in progress. */
+  <Q, R> void callOnce(
+      int targetId,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      BiConsumer<@Nullable R, Status> callback) {
+    if (channel == null) {
+      Status status = requireNonNull(failure);
+      cluster.execute(() -> callback.accept(null, status));
+    } else {
+      CallOptions options =
+          CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+      startCall(getChannelTo(targetId), method, options, request, callback);
+    }
+  }
+
+  /**
+   * Each attempt has a new channel. That resolves the host name and reads the CA file again, and
+   * avoids gRPC's reconnection backoff, which grows from 1 s to 120 s.
+   */
+  void connect() {
+    if (isClosed) {
+      return;
+    }
+    try {
+      channel = channelFactory.createChannel(address);
+    } catch (RuntimeException e) {
+      disconnect(Status.UNAVAILABLE.withDescription("cannot create a channel").withCause(e));
+      return;
+    }
+    pollTopology();
+  }
+
+  /** Reads the topology, unless a poll is outstanding. */
+  void pollTopology() {
+    ManagedChannel polledChannel = channel;
+    if (isPolling || polledChannel == null) {
+      return;
+    }
+    isPolling = true;
+    startCall(
+        polledChannel,
+        FactdGrpc.getGetTopologyMethod(),
+        CallOptions.DEFAULT,
+        GetTopologyRequest.getDefaultInstance(),
+        (topology, status) -> {
+          if (polledChannel.equals(channel)) {
+            handlePollResult(polledChannel, topology, status);
+          }
+        });
+  }
+
+  /** Timeouts count ticks, so that a pause of this process does not expire them. */
+  void tick() {
+    silentTickCount++;
+    if (isConnected && ++connectedTickCount > 2 * MAX_TIMEOUT_TICK_COUNT && !isPolling) {
+      timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
+    }
+    if (!isPolling) {
+      return;
+    }
+    boolean isEstablished = requireNonNull(channel).getState(false) == ConnectivityState.READY;
+    if (++unansweredTickCount > (isEstablished ? timeoutTickCount : MIN_TIMEOUT_TICK_COUNT)) {
+      if (isEstablished) {
+        timeoutTickCount = Math.min(2 * timeoutTickCount, MAX_TIMEOUT_TICK_COUNT);
+      }
+      long seconds = Cluster.TICK_INTERVAL.multipliedBy(unansweredTickCount).toSeconds();
+      disconnect(Status.UNAVAILABLE.withDescription("no response for " + seconds + " s"));
+    }
+  }
+
+  /** Ends the connection and its calls, and connects again after a delay. */
+  void disconnect(Status cause) {
+    reconnectLater(Statuses.addContext(address, cause));
+  }
+
+  void close() {
+    isClosed = true;
+    disconnect(Status.UNAVAILABLE.withDescription("the connection was closed"));
+  }
+
+  private void handlePollResult(
+      ManagedChannel polledChannel, @Nullable Topology topology, Status status) {
+    if (topology != null) {
+      finishPoll(polledChannel, topology.getNodeId());
+      cluster.acceptTopology(topology);
+    } else if (isConnected) {
+      recordResponse();
+      isPolling = false; // The connection stays, and its other calls get their own errors.
+    } else if (polledChannel.getState(false) == ConnectivityState.READY) {
+      pollStatus(polledChannel, status);
+    } else {
+      reconnectLater(status);
+    }
+  }
+
+  /** A node that has not joined its cluster refuses GetTopology, but describes itself. */
+  private void pollStatus(ManagedChannel polledChannel, Status refusal) {
+    startCall(
+        polledChannel,
+        FactdGrpc.getGetNodeStatusMethod(),
+        CallOptions.DEFAULT,
+        GetNodeStatusRequest.getDefaultInstance(),
+        (response, status) -> {
+          if (!polledChannel.equals(channel)) {
+            return;
+          }
+          if (response == null) {
+            reconnectLater(refusal);
+          } else {
+            finishPoll(polledChannel, response.getTopology().getNodeId());
+            cluster.acceptMembers(response.getTopology());
+          }
+        });
+  }
+
+  private void finishPoll(ManagedChannel polledChannel, int answeringId) {
+    isPolling = false;
+    if (!isConnected) {
+      polledChannel.notifyWhenStateChanged(
+          ConnectivityState.READY,
+          () -> {
+            if (polledChannel.equals(channel)) {
+              disconnect(Status.UNAVAILABLE.withDescription("the connection was lost"));
+            }
+          });
+    }
+    isConnected = true;
+    failure = null;
+    nodeId = answeringId;
+  }
+
+  private void reconnectLater(Status cause) {
+    long nowNanos = System.nanoTime();
+    if (isConnected) {
+      outageStartNanos = nowNanos;
+    }
+    if (channel != null) {
+      channel.shutdownNow();
+    }
+    channel = null;
+    failure = cause;
+    isConnected = false;
+    isPolling = false;
+    connectedTickCount = 0;
+    unansweredTickCount = 0;
+    if (!isClosed) {
+      long delayNanos = MIN_RECONNECT_DELAY_NANOS + (nowNanos - outageStartNanos) / 64;
+      cluster.schedule(this::connect, Math.min(delayNanos, MAX_RECONNECT_DELAY_NANOS));
+      cluster.updateNodes();
+    }
+  }
+
+  private <Q, R> void startCall(
+      Channel callChannel,
+      MethodDescriptor<Q, R> method,
+      CallOptions options,
+      Q request,
+      BiConsumer<@Nullable R, Status> callback) {
+    ClientCalls.asyncUnaryCall(
+        callChannel.newCall(method, options),
+        request,
+        new StreamObserver<R>() {
+          @Override
+          public void onNext(R response) {
+            recordResponse();
+            callback.accept(response, Status.OK);
+          }
+
+          @Override
+          public void onError(Throwable error) {
+            callback.accept(null, Statuses.addContext(address, Status.fromThrowable(error)));
+          }
+
+          @Override
+          public void onCompleted() {}
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package dev.factd.server.grpc;
+
+import com.google.common.base.Throwables;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the messages of one call between the client and the target node. It reads a message from
+ * one side only when the other can take it, so flow control works from end to end. The relay loop
+ * owns the state.
+ */
+final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
+  private final ServerCall<Q, R> inbound;
+  private final int targetId;
+  private final Executor loop;
+  private final IntPredicate isLinkCut;
+  private final CallOptions options =
+      CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
+  private @Nullable ClientCall<Q, R> outbound;
+  private boolean needsRequest = true;
+  private boolean needsResponse = true;
+  private boolean needsHalfClose;
+  private boolean isClosed;
+
+  /** Call it in the context of {@code inbound}, which has the deadline. */
+  RelayedCall(ServerCall<Q, R> inbound, int targetId, Executor loop, IntPredicate isLinkCut) {
+    this.inbound = inbound;
+    this.targetId = targetId;
+    this.loop = loop;
+    this.isLinkCut = isLinkCut;
+  }
+
+  void start(Channel channel, Metadata headers) {
+    runStep(
+        () -> {
+          outbound = channel.newCall(inbound.getMethodDescriptor(), options);
+          outbound.start(new ResponseListener(), headers);
+        });
+  }
+
+  /** Ends both sides of the call. */
+  void close(Status status) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (outbound != null) {
+      outbound.cancel("the relayed call has ended", null);
+    }
+    Throwable cause = status.getCause();
+    String description =
+        ("relayed to node " + targetId + ": " + status.getDescription())
+            + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
+    inbound.close(status.isOk() ? status : status.withDescription(description), new Metadata());
+  }
+
+  @Override
+  public void onMessage(Q request) {
+    queueStep(
+        () -> {
+          Objects.requireNonNull(outbound).sendMessage(request);
+          needsRequest = true;
+        });
+  }
+
+  @Override
+  public void onHalfClose() {
+    queueStep(() -> needsHalfClose = true);
+  }
+
+  @Override
+  public void onCancel() {
+    queueStep(() -> close(Status.CANCELLED));
+  }
+
+  @Override
+  public void onReady() {
+    queueStep(() -> {});
+  }
+
+  private void queueStep(Runnable step) {
+    loop.execute(() -> runStep(step));
+  }
+
+  /** Runs {@code step} unless the call has ended, then asks for the messages that can be copied. */
+  private void runStep(Runnable step) {
+    if (isLinkCut.test(targetId)) {
+      close(Status.UNAVAILABLE.withDescription("an injected fault has cut the link"));
+    }
+    if (!isClosed) {
+      step.run();
+    }
+    if (isClosed || outbound == null) {
+      return;
+    }
+    if (needsHalfClose) {
+      needsHalfClose = false;
+      outbound.halfClose();
+    }
+    // gRPC never signals readiness for a call with a single request.
+    if (needsRequest
+        && (outbound.isReady()
+            || inbound.getMethodDescriptor().getType().clientSendsOneMessage())) {
+      needsRequest = false;
+      inbound.request(1);
+    }
+    if (needsResponse
+        && (inbound.isReady() || inbound.getMethodDescriptor().getType().serverSendsOneMessage())) {
+      needsResponse = false;
+      outbound.request(1);
+    }
+  }
+
+  private final class ResponseListener extends ClientCall.Listener<R> {
+    @Override
+    public void onHeaders(Metadata headers) {
+      runStep(() -> inbound.sendHeaders(new Metadata()));
+    }
+
+    @Override
+    public void onMessage(R response) {
+      runStep(
+          () -> {
+            inbound.sendMessage(response);
+            needsResponse = true;
+          });
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      close(status);
+    }
+
+    @Override
+    public void onReady() {
+      runStep(() -> {});
+    }
+  }
+}
