@@ -114,13 +114,21 @@ public final class WatchCommand extends ClientCommand {
   }
 
   private static String formatNotice(Notice notice) {
-    String change =
-        notice.getIsDeleted() ? "deleted" : notice.getIsUnchanged() ? "unchanged" : "changed";
     return "%s  %s  version %s  revision %s"
         .formatted(
             Text.escapeControls(notice.getKey()),
-            change,
+            describeChange(notice),
             notice.getVersion(),
             notice.getRevision());
+  }
+
+  private static String describeChange(Notice notice) {
+    if (notice.getIsDeleted()) {
+      return "deleted";
+    }
+    if (notice.getIsWithdrawn()) {
+      return "withdrawn";
+    }
+    return notice.getIsUnchanged() ? "unchanged" : "changed";
   }
 }

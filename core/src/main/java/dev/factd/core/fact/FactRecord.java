@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
@@ -17,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * uses an instance. The encoding is:
  *
  * <ol>
- *   <li>the stale mark;
+ *   <li>the flags: stale mark and withdrawn;
  *   <li>the definition: key, function, parameters, revision;
  *   <li>the last commit: version, its distance from the value's version, depth, validated revision,
  *       value, listed closure, token;
  *   <li>the closure's function hashes as one {@link Dictionary} name, then their revisions;
  *   <li>the key revision of the fact;
- *   <li>the inputs: key, version and kind, and for a fact its key revision.
+ *   <li>the inputs: key, version and kind, and for a fact its key revision;
+ *   <li>if the value is withdrawn, the version of the withdrawal, in 8 bytes.
  * </ol>
  *
  * <p>A <em>key revision</em> is 1 more than the version of that key's closure entry, or 0 if the
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FactRecord {
   static final int ABSENT_INPUT = 2;
+  static final int STALE_MARK_FLAG = 1;
+  private static final int WITHDRAWN_FLAG = 2;
 
   /** Receives closure entries. Returning true ends the search. */
   private interface EntryPredicate {
@@ -80,8 +84,16 @@ public final class FactRecord {
   /** Makes the commit stale whatever the evidence table says. */
   public FactRecord withStaleMark() {
     byte[] marked = bytes.clone();
-    marked[0] = 1;
+    marked[0] |= STALE_MARK_FLAG;
     return new FactRecord(hash, marked, dictionary);
+  }
+
+  /** Withdraws the value of a commit that is not yet withdrawn. The result has a stale mark. */
+  public FactRecord withWithdrawal(long withdrawalVersion) {
+    byte[] withdrawn =
+        new ByteWriter().writeRaw(bytes, 0, bytes.length).writeLong(withdrawalVersion).takeBytes();
+    withdrawn[0] = STALE_MARK_FLAG | WITHDRAWN_FLAG;
+    return new FactRecord(hash, withdrawn, dictionary);
   }
 
   public long getHash() {
@@ -98,7 +110,16 @@ public final class FactRecord {
   }
 
   public boolean hasStaleMark() {
-    return bytes[0] != 0;
+    return (bytes[0] & STALE_MARK_FLAG) != 0;
+  }
+
+  public boolean isWithdrawn() {
+    return (bytes[0] & WITHDRAWN_FLAG) != 0;
+  }
+
+  /** Whether a commit of {@code value} would change nothing for subscribers. */
+  public boolean hasPublishedValue(ByteString value) {
+    return isCommitted() && !isWithdrawn() && getValue().equals(value);
   }
 
   public boolean hasKey(byte[] key) {
@@ -134,7 +155,12 @@ public final class FactRecord {
     return new ByteReader(bytes, parametersOffset + parametersLength).readVarint();
   }
 
+  /** Returns the version of the last commit, or of its withdrawal. */
   public long getVersion() {
+    return isWithdrawn() ? ByteReader.readLongAt(bytes, bytes.length - Long.BYTES) : version;
+  }
+
+  public long getCommitVersion() {
     return version;
   }
 

@@ -47,7 +47,7 @@ public final class RecordEncoder {
   /** Creates a fact that has no commit. It reflects root entries up to {@code revision}. */
   public FactRecord create(long hash, Definition definition, long revision) {
     List<InputRef> hints = definition.getInputHintsList().stream().map(InputRef::of).toList();
-    writeDefinition(false, definition, revision);
+    writeDefinition(0, definition, revision);
     return writeCommit(hash, new Commit(0, 0, 0, 0, 0, 0, ByteString.EMPTY, Closure.EMPTY, hints));
   }
 
@@ -56,8 +56,8 @@ public final class RecordEncoder {
     if (!record.isCommitted()) {
       return create(record.getHash(), definition, revision);
     }
-    writeDefinition(true, definition, revision);
     byte[] bytes = record.getBytes();
+    writeDefinition(bytes[0] | FactRecord.STALE_MARK_FLAG, definition, revision);
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
     return takeRecord(record.getHash());
   }
@@ -70,7 +70,7 @@ public final class RecordEncoder {
   /** Copies what a dependent needs from a current record: no definition, token or inputs. */
   public FactRecord copyResult(FactRecord record) {
     record.addClosureTo(closureBuilder);
-    writeDefinition(false, Definition.getDefaultInstance(), 0);
+    writeDefinition(0, Definition.getDefaultInstance(), 0);
     return writeCommit(
         record.getHash(),
         new Commit(
@@ -85,8 +85,8 @@ public final class RecordEncoder {
             List.of()));
   }
 
-  private void writeDefinition(boolean hasStaleMark, Definition definition, long revision) {
-    writer.writeVarint(hasStaleMark ? 1 : 0);
+  private void writeDefinition(int flags, Definition definition, long revision) {
+    writer.writeVarint(flags);
     names.writeKey(definition.getKeyBytes().toByteArray(), writer);
     names.writeWord(definition.getFunctionBytes().toByteArray(), writer);
     writer.writeBytes(definition.getParameters()).writeVarint(revision);

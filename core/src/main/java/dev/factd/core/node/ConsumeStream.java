@@ -3,8 +3,7 @@ package dev.factd.core.node;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
-import dev.factd.core.shard.ConsumerSession;
-import dev.factd.core.shard.ShardLeader;
+import dev.factd.core.notice.ConsumerSession;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ConsumeRequest;
@@ -36,7 +35,8 @@ final class ConsumeStream implements Session<ConsumeRequest> {
       for (Acknowledgement acknowledgement : request.getAcknowledgementsList()) {
         ShardReplica replica = shards.getReplica(acknowledgement.getShard());
         if (replica != null) {
-          replica.runAsLeader(leader -> leader.acknowledge(consumer, acknowledgement.getVersion()));
+          replica.runAsLeader(
+              leader -> leader.getDelivery().acknowledge(consumer, acknowledgement.getVersion()));
         }
       }
     } catch (RequestException e) {
@@ -49,16 +49,22 @@ final class ConsumeStream implements Session<ConsumeRequest> {
     Requests.checkKey("subscription", hello.getSubscription());
     ConsumerSession consumer = new ConsumerSession(hello, sink);
     session = consumer;
-    shards.getConsumerSessions().add(consumer);
-    shards.runOnLeaders(ShardLeader::onConsumersChange);
+    shards.getConsumers().addSession(consumer);
+    notifyLeaders(consumer);
     return consumer;
   }
 
   @Override
   public void close() {
-    isClosed = true;
-    if (session != null && shards.getConsumerSessions().remove(session)) {
-      shards.runOnLeaders(ShardLeader::onConsumersChange);
+    if (session != null && !isClosed) {
+      shards.getConsumers().removeSession(session);
+      notifyLeaders(session);
     }
+    isClosed = true;
+  }
+
+  private void notifyLeaders(ConsumerSession consumer) {
+    shards.runOnLeaders(
+        leader -> leader.getDelivery().onConsumersChange(consumer.getSubscription()));
   }
 }

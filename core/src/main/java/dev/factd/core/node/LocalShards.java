@@ -1,20 +1,18 @@
 package dev.factd.core.node;
 
-import dev.factd.core.shard.ConsumerSession;
+import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's shard replicas, and the streams that their leaders serve. Thread-safe. */
 final class LocalShards {
   private final WorkerSessions workerSessions = new WorkerSessions();
-  private final Collection<ConsumerSession> consumerSessions = new CopyOnWriteArrayList<>();
+  private final ConsumerRegistry consumers = new ConsumerRegistry();
 
   // Indexed by shard. Only the node loop replaces the array.
   private volatile @Nullable ShardReplica[] replicas = new ShardReplica[0];
@@ -23,8 +21,8 @@ final class LocalShards {
     return workerSessions;
   }
 
-  Collection<ConsumerSession> getConsumerSessions() {
-    return consumerSessions;
+  ConsumerRegistry getConsumers() {
+    return consumers;
   }
 
   @Nullable ShardReplica getReplica(int shard) {

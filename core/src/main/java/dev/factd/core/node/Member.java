@@ -8,13 +8,13 @@ import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
+import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootListener;
 import dev.factd.core.root.RootReplica;
-import dev.factd.core.shard.ConsumerSession;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
@@ -266,8 +266,8 @@ final class Member implements ShardHost, RootListener {
   }
 
   @Override
-  public Collection<ConsumerSession> getConsumerSessions() {
-    return shards.getConsumerSessions();
+  public ConsumerRegistry getConsumers() {
+    return shards.getConsumers();
   }
 
   @Override

@@ -61,7 +61,7 @@ final class Committer {
         leader.leases.recordLateResult(batch.getTerm(), result);
         FactRecord record = leader.log.getLatest(result.getFactId());
         outcome = judgeLateResult(batch.getTerm(), result, record);
-        version = record == null ? 0 : record.getVersion();
+        version = record == null ? 0 : record.getCommitVersion();
       }
       boolean isAccepted = outcome == Outcome.OUTCOME_ACCEPTED;
       if (!isAccepted) {
@@ -232,8 +232,7 @@ final class Committer {
     }
     long version = leader.log.getNextVersion();
     boolean isUnchanged =
-        stored.isCommitted()
-            && stored.getValue().equals(value)
+        stored.hasPublishedValue(value)
             // A subscriber may hold the value of a commit that a recovery has lost.
             && stored.getValidatedRevision() >= leader.evidence.getRecoveryEpoch();
     RecordEncoder.Commit commit =
@@ -260,6 +259,7 @@ final class Committer {
     }
     task.lane.committedDepth = Math.max(task.lane.committedDepth, task.getDepth());
     commitCount++;
+    leader.statistics.recordCommit(task.createdNanos, leader.getTickNanos());
     return true;
   }
 

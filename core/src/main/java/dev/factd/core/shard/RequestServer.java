@@ -1,6 +1,7 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.notice.SubscriptionRequests;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.DefineRequest;
@@ -23,7 +24,9 @@ final class RequestServer {
   RequestServer(ShardLeader leader) {
     this.leader = leader;
     calls = new CallHistory(leader);
-    subscriptions = new SubscriptionRequests(leader);
+    subscriptions =
+        new SubscriptionRequests(
+            leader.shard, leader.log, leader.store.getOutbox(), leader.delivery);
   }
 
   /** Call through {@link ShardReplica#receiveRequest}. */
@@ -65,8 +68,8 @@ final class RequestServer {
       case SCAN ->
           leader.inspector.scanFacts(
               request.getScan(), response -> replier.accept(reply.setScan(response)), refuse);
-      case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier);
-      case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier);
+      case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier, refuse);
+      case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier, refuse);
       case REQUEST_NOT_SET -> refuse.run();
     }
   }

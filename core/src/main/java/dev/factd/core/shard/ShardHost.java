@@ -3,6 +3,7 @@ package dev.factd.core.shard;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.wire.PeerMessage;
@@ -27,7 +28,7 @@ public interface ShardHost {
 
   Collection<WorkerSession> getWorkerSessions();
 
-  Collection<ConsumerSession> getConsumerSessions();
+  ConsumerRegistry getConsumers();
 
   NoticeLog createNoticeLog(int shard);
 

@@ -8,7 +8,12 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.inspect.FactInspector;
+import dev.factd.core.inspect.RepairStatistics;
+import dev.factd.core.log.LeaderLog;
+import dev.factd.core.log.TermLoop;
 import dev.factd.core.lookup.LeaderLookups;
+import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.table.ByteWriter;
@@ -23,9 +28,7 @@ import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.WorkResponse;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,9 +38,8 @@ import java.util.function.Consumer;
  * One term of a shard's leadership. It connects the parts that find, schedule, lease, commit and
  * announce repairs. Their state is in memory only, and they all run on the shard loop.
  */
-public final class ShardLeader {
+public final class ShardLeader implements LeaderLog.Listener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
   private static final int MAX_STATUS_TASK_COUNT = 256;
 
@@ -45,6 +47,8 @@ public final class ShardLeader {
   final int shard;
   final long term;
   final EventLoop loop;
+  final TermLoop termLoop;
+  final RepairStatistics statistics;
   final EvidenceTable evidence;
   final FactStore store;
   final SplittableRandom random;
@@ -73,7 +77,6 @@ public final class ShardLeader {
   final ResultQueue results;
   private final Sweeper sweeper;
   private long tickNanos;
-  private boolean isStopped;
 
   ShardLeader(ShardReplica replica, FactStore store, long term, long randomSeed) {
     this.replica = replica;
@@ -84,7 +87,16 @@ public final class ShardLeader {
     this.store = store;
     this.random = new SplittableRandom(randomSeed);
     this.tickNanos = loop.getNanoTime();
-    log = new LeaderLog(this, store.getOutbox().getLastVersion());
+    termLoop = new TermLoop(loop);
+    statistics = new RepairStatistics(tickNanos);
+    log =
+        new LeaderLog(
+            shard,
+            term,
+            termLoop,
+            store,
+            payload -> replica.getGroup().append(term, payload),
+            this);
     encoder = new RecordEncoder(store.getDictionary(), word -> log.openEntry().addWord(word));
     tasks = new TaskTable(this);
     hintWaits = new HintWaits(tickNanos);
@@ -100,8 +112,18 @@ public final class ShardLeader {
     reads = new LeaseReads(this);
     commits = new Committer(this);
     lookups = new LeaderLookups(loop, store, new LookupAdapter(this));
-    delivery = new NoticeDelivery(this);
-    inspector = new FactInspector(this);
+    delivery =
+        new NoticeDelivery(
+            shard,
+            termLoop,
+            log,
+            store.getOutbox(),
+            replica.host.getConfig().outboxQuotaBytes(),
+            replica.host.getConsumers(),
+            this::getFlushIntervalNanos,
+            (onConfirmed, onRefused) ->
+                replica.runAsConfirmedLeader(_ -> onConfirmed.run(), _ -> onRefused.run()));
+    inspector = new FactInspector(shard, termLoop, evidence, store, log, new EngineView(this));
     requests = new RequestServer(this);
     results = new ResultQueue(this);
     sweeper = new Sweeper(this);
@@ -109,7 +131,7 @@ public final class ShardLeader {
 
   void start() {
     replica.host.getWorkerSessions().forEach(workers::addWorker);
-    onConsumersChange();
+    delivery.start();
     finder.startScan();
     schedule(TICK_NANOS, this::tick);
     awaitFirstBarrier();
@@ -122,7 +144,7 @@ public final class ShardLeader {
   }
 
   void stop() {
-    isStopped = true;
+    termLoop.stop();
     log.stop();
     results.stop();
     lookups.stop();
@@ -133,22 +155,16 @@ public final class ShardLeader {
 
   /** Runs {@code action} later on the shard loop, unless the term has ended by then. */
   void execute(Runnable action) {
-    loop.execute(() -> runUnlessStopped(action));
+    termLoop.execute(action);
   }
 
   void schedule(long delayNanos, Runnable action) {
-    loop.schedule(delayNanos, () -> runUnlessStopped(action));
+    termLoop.schedule(delayNanos, action);
   }
 
   /** Returns a task on the shard loop that does nothing once the term has ended. */
   CoalescedTask createCoalescedTask(Runnable action) {
-    return new CoalescedTask(loop, () -> runUnlessStopped(action));
-  }
-
-  private void runUnlessStopped(Runnable action) {
-    if (!isStopped) {
-      action.run();
-    }
+    return new CoalescedTask(termLoop, action);
   }
 
   /** Returns the record's whole closure. {@code closureBuilder} must be empty. */
@@ -177,8 +193,6 @@ public final class ShardLeader {
     inputs.tick(now);
     watchers.tick(now);
     lookups.tick(now);
-    inspector.resumeScans();
-    delivery.tick(now);
     sweeper.tick(now);
     scheduler.tick();
     RepairReport report = queue.createReport();
@@ -189,19 +203,30 @@ public final class ShardLeader {
     schedule(TICK_NANOS, this::tick);
   }
 
-  void onFactApplied(long hash) {
+  @Override
+  public boolean isAwaited(long hash) {
+    return lookups.hasWaiters(hash) || watchers.isAwaited(hash);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return scheduler.hasBacklog();
+  }
+
+  @Override
+  public void onFactApplied(long hash) {
     watchers.onStatusChange(hash);
     lookups.onFactChange(hash);
   }
 
-  void onEntryApplied() {
-    delivery.sendNotices();
+  @Override
+  public void onEntryApplied() {
+    delivery.onEntryApplied();
   }
 
   public void onRevision(long revision, long[] changedHashes) {
     finder.onRevision(revision, changedHashes);
     watchers.onRevision();
-    inspector.resumeScans();
   }
 
   public LeaderLookups getLookups() {
@@ -271,27 +296,13 @@ public final class ShardLeader {
     return LeaseReads.createRefusal(request, Outcome.OUTCOME_NOT_LEADER);
   }
 
-  public void onConsumersChange() {
-    delivery.assignConsumers();
-    checkConsumers(List.copyOf(replica.host.getConsumerSessions()));
-  }
-
-  /** Repeats until a leadership check succeeds: a consumer must not wait for ever in silence. */
-  private void checkConsumers(List<ConsumerSession> sessions) {
-    if (!isStopped && !Collections.disjoint(sessions, replica.host.getConsumerSessions())) {
-      replica.runAsConfirmedLeader(
-          _ -> delivery.rejectUnknownConsumers(sessions),
-          _ -> loop.schedule(CONSUMER_CHECK_RETRY_NANOS, () -> checkConsumers(sessions)));
-    }
-  }
-
   /** Call through {@link ShardReplica#runAsConfirmedLeader}. */
   public StateMachine.Snapshot captureBackup() {
     return store.captureBackup();
   }
 
-  public void acknowledge(ConsumerSession session, long version) {
-    delivery.acknowledge(session, version);
+  public NoticeDelivery getDelivery() {
+    return delivery;
   }
 
   boolean isNearlyIdle() {
@@ -303,13 +314,15 @@ public final class ShardLeader {
   LeaderStatus getStatus() {
     LeaderStatus.Builder status =
         LeaderStatus.newBuilder()
-            .setStaleCount(tasks.getAll().size() + log.countPendingWithoutTask())
+            .setStaleCount(
+                tasks.getAll().size() + log.countPending(hash -> tasks.get(hash) == null))
             .setIsScanning(finder.isScanning())
             .setScannedRevision(finder.getProcessedRevision())
             .setLeaseCount(leases.getCount())
             .setWaitingLookupCount(lookups.countWaiters())
             .setUndefinedInputCount(inputs.countTasksWithUndefinedInput());
     commits.fillStatus(status);
+    statistics.fillStatus(status, tickNanos);
     delivery.fillStatus(status);
     // Tasks are in creation order. A function with none among the first gets an upper bound.
     Map<FunctionState, Long> oldestNanos = new HashMap<>();

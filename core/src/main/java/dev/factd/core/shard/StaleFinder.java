@@ -203,11 +203,15 @@ final class StaleFinder {
         leader.tasks.checkFact(record, job.cause);
       }
     }
-    factIndex.collectOwnerTags(keyHash, job.candidateTags);
+    collectDependentTags(keyHash, job.candidateTags);
+  }
+
+  void collectDependentTags(long keyHash, IntArrayList output) {
+    factIndex.collectOwnerTags(keyHash, output);
     IntArrayList segmentTags = new IntArrayList();
     segmentIndex.collectOwnerTags(keyHash, segmentTags);
     if (!segmentTags.isEmpty()) {
-      collectSegmentOwners(segmentTags, job.candidateTags);
+      collectSegmentOwners(segmentTags, output);
     }
   }
 

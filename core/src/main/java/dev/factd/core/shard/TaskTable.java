@@ -4,6 +4,7 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.protocol.Outcome;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.PriorityQueue;
@@ -37,6 +38,10 @@ final class TaskTable {
   /** Returns the number of tasks at the last tick. Any thread may call it. */
   int getCount() {
     return tickTaskCount;
+  }
+
+  LongArrayList copyHashes() {
+    return new LongArrayList(tasks.keySet());
   }
 
   Collection<Task> getAll() {
@@ -172,6 +177,9 @@ final class TaskTable {
       boolean isChanged = failure == null || !failure.equals(attempt.failure);
       task.function.failedCount += (failure == null ? 0 : 1) - (attempt.failure == null ? 0 : 1);
       attempt.failure = failure;
+      if (failure != null && leader.log.withdrawFact(task.hash, leader.evidence.getRevision())) {
+        task.record = null;
+      }
       if (isChanged) {
         leader.watchers.onStatusChange(task.hash);
       }

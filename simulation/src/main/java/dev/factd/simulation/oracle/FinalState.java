@@ -40,7 +40,10 @@ public final class FinalState {
     };
   }
 
-  /** Returns the facts whose last notice does not yet announce their final value or deletion. */
+  /**
+   * Returns the facts whose last notice does not yet announce their final value, withdrawal or
+   * deletion.
+   */
   public List<String> getKeysWithoutFinalNotice() {
     return catalog.getFactKeys().stream().filter(key -> !hasFinalNotice(key)).toList();
   }
@@ -52,8 +55,11 @@ public final class FinalState {
       case COMPUTED ->
           last != null
               && !last.getValue().getIsDeleted()
+              && !last.getValue().getIsWithdrawn()
               && log.findFirstChange(evaluation.closure, last.getValue().getRevision())
                   == History.NEVER;
+      case FAILED ->
+          last == null || last.getValue().getIsWithdrawn() || last.getValue().getIsDeleted();
       case UNDEFINED -> last == null || last.getValue().getIsDeleted();
       default -> true;
     };

@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a complete history against full recomputation. Every write must have an outcome, and a
@@ -47,8 +48,16 @@ public final class HistoryChecker {
    * @param staleRevision the first revision at which the commit is certainly not current
    */
   private record Commit(Notice notice, Evaluation evaluation, long staleRevision) {
+    boolean hasValue() {
+      return !notice.getIsDeleted() && !notice.getIsWithdrawn();
+    }
+
     boolean isComputed() {
-      return !notice.getIsDeleted() && evaluation.state == State.COMPUTED;
+      return hasValue() && evaluation.state == State.COMPUTED;
+    }
+
+    boolean mayBeValidAt(long revision) {
+      return hasValue() && mayBeCurrentAt(revision);
     }
 
     boolean mayBeCurrentAt(long revision) {
@@ -97,15 +106,21 @@ public final class HistoryChecker {
         new Commit(
             notice,
             evaluation,
-            notice.getIsDeleted()
+            notice.getIsDeleted() || notice.getIsWithdrawn()
                 ? History.NEVER
                 : log.findFirstChange(evaluation.closure, notice.getRevision()));
     NavigableMap<Long, Commit> versions = getCommits(notice.getKey());
     Map.Entry<Long, Commit> previousEntry = versions.lastEntry();
     versions.put(notice.getVersion(), commit);
-    if (notice.getIsDeleted()) {
+    if (notice.getIsWithdrawn()) {
+      checkWithdrawal(notice, previousEntry == null ? null : previousEntry.getValue());
+    }
+    if (!commit.hasValue()) {
       return;
     }
+    P4_NOTICE_IS_DELIVERED.check(
+        !notice.getIsUnchanged() || (previousEntry != null && previousEntry.getValue().hasValue()),
+        () -> "is_unchanged is set although the previous version has no value: " + notice);
     P3_COMMIT_USES_CURRENT_EVIDENCE.check(
         evaluation.state != State.FAILED, () -> "recomputation fails for the commit " + notice);
     if (previousEntry == null || !previousEntry.getValue().isComputed()) {
@@ -125,6 +140,21 @@ public final class HistoryChecker {
         () -> "is_unchanged is set although the value changed: " + notice);
   }
 
+  /** A commit is withdrawn at most once, and only after it went stale. */
+  private void checkWithdrawal(Notice withdrawal, @Nullable Commit previous) {
+    STATUS_IS_JUSTIFIED.check(
+        previous != null
+            && previous.hasValue()
+            && (!previous.isComputed()
+                || log.findWrites(
+                        previous.evaluation.closure,
+                        previous.notice.getRevision(),
+                        withdrawal.getRevision())
+                    .findAny()
+                    .isPresent()),
+        () -> "the withdrawal " + withdrawal + " follows no stale commit, but " + previous);
+  }
+
   private void checkLookup(Lookup lookup) {
     String key = lookup.key();
     long version = lookup.result().getVersion();
@@ -133,7 +163,7 @@ public final class HistoryChecker {
     if (lookup.result().getStatus() == FactStatus.FACT_STATUS_VALID) {
       Commit commit = getCommit(key, version);
       P2_VALID_IS_CURRENT.check(
-          commit.mayBeCurrentAt(knownRevision), () -> lookup + " returned " + commit);
+          commit.mayBeValidAt(knownRevision), () -> lookup + " returned " + commit);
       LOOKUP_IS_CONSISTENT.check(
           !lookup.result().hasValidFromRevision()
               || (lookup.result().getValidFromRevision() >= commit.notice.getRevision()
@@ -181,7 +211,12 @@ public final class HistoryChecker {
   }
 
   private void checkValue(History.FactValue value) {
-    Commit commit = getCommit(value.key(), value.version());
+    // A stale value comes with the version of its withdrawal, if there is one.
+    Commit logged = getCommit(value.key(), value.version());
+    Commit commit =
+        logged.notice.getIsWithdrawn()
+            ? getCommits(value.key()).lowerEntry(value.version()).getValue()
+            : logged;
     P3_COMMIT_USES_CURRENT_EVIDENCE.check(
         commit.evaluation.state == State.AMBIGUOUS || commit.evaluation.value == value.value(),
         () -> value + " differs from the recomputation " + commit);
@@ -213,7 +248,7 @@ public final class HistoryChecker {
     if (explanation.getVersion() == 0) {
       return;
     }
-    Commit commit = getCommit(explanation.getDefinition().getKey(), explanation.getVersion());
+    Commit commit = getCommit(explanation.getDefinition().getKey(), explanation.getCommitVersion());
     Grant grant =
         history.grants.get(new History.LeaseId(explanation.getShard(), explanation.getToken()));
     P3_COMMIT_HOLDS_LEASE.check(
@@ -253,7 +288,7 @@ public final class HistoryChecker {
     long revision = reader.notice.getRevision();
     return input.isEvidence()
         ? log.getCandidateVersions(input, revision).contains(version)
-        : getCommit(input.name(), version).mayBeCurrentAt(revision);
+        : getCommit(input.name(), version).mayBeValidAt(revision);
   }
 
   private Commit getCommit(String key, long version) {

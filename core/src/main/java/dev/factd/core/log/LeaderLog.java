@@ -1,10 +1,10 @@
-package dev.factd.core.shard;
+package dev.factd.core.log;
 
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.protocol.Notice;
-import dev.factd.protocol.NoticeBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -12,13 +12,29 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Batches a leader's writes into log entries, and remembers those that are pending: written and not
  * yet applied. Decisions use the pending state; answers use only the applied state.
  */
-final class LeaderLog {
+public final class LeaderLog {
+  /** The parts of the leader that wait for the log. */
+  public interface Listener {
+    /** Whether a lookup or a repair waits for the fact, so that its write must not be delayed. */
+    boolean isAwaited(long hash);
+
+    /** Whether more repairs could start than the workers can take. */
+    boolean hasBacklog();
+
+    /** The last pending write of the fact has applied. */
+    void onFactApplied(long hash);
+
+    void onEntryApplied();
+  }
+
   private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
@@ -41,38 +57,51 @@ final class LeaderLog {
   /** The last write of a fact. A null record is a delete. */
   private record PendingWrite(@Nullable FactRecord record, Batch batch) {}
 
-  private final ShardLeader leader;
+  private final long term;
+  private final TermLoop loop;
+  private final FactStore store;
+  private final Consumer<byte[]> appender;
+  private final Listener listener;
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
   private final ShardEntry entry = new ShardEntry();
-  private final NoticeBatch.Builder notices = NoticeBatch.newBuilder();
+  private final NoticeBatcher notices;
   private final Long2ObjectOpenHashMap<PendingWrite> pendingWrites = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
   private Batch openBatch = new Batch();
   private long bytesInFlight;
-  // The notices join the open entry only when it is flushed.
-  private int noticeBytes;
+
   private long ordinal;
-  private long lastVersion;
   private long flushedNanos;
 
-  LeaderLog(ShardLeader leader, long lastVersion) {
-    this.leader = leader;
-    this.flush = leader.createCoalescedTask(this::flushEntry);
-    this.flushTimer = leader.createCoalescedTask(this::queueFlush);
-    this.lastVersion = lastVersion;
-    this.flushedNanos = leader.loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
+  /** {@code appender} appends an entry to the shard's replicated log in {@code term}. */
+  public LeaderLog(
+      int shard,
+      long term,
+      TermLoop loop,
+      FactStore store,
+      Consumer<byte[]> appender,
+      Listener listener) {
+    this.term = term;
+    this.loop = loop;
+    this.store = store;
+    this.appender = appender;
+    this.listener = listener;
+    this.notices = new NoticeBatcher(shard, store.getOutbox());
+    this.flush = new CoalescedTask(loop, this::flushEntry);
+    this.flushTimer = new CoalescedTask(loop, this::queueFlush);
+    this.flushedNanos = loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
   }
 
   /** Returns the fact as it will be once everything written so far has applied. */
-  @Nullable FactRecord getLatest(long hash) {
+  public @Nullable FactRecord getLatest(long hash) {
     PendingWrite pending = pendingWrites.get(hash);
-    return pending != null ? pending.record() : leader.store.get(hash);
+    return pending != null ? pending.record() : store.get(hash);
   }
 
   /** Like {@link #getLatest} for each hash, with overlapping cache misses. Omits absent facts. */
-  List<FactRecord> getAllLatest(LongList hashes) {
-    leader.store.getTable().prefetchAll(hashes);
+  public List<FactRecord> getAllLatest(LongList hashes) {
+    store.getTable().prefetchAll(hashes);
     List<FactRecord> records = new ArrayList<>(hashes.size());
     for (int index = 0; index < hashes.size(); index++) {
       FactRecord record = getLatest(hashes.getLong(index));
@@ -83,64 +112,83 @@ final class LeaderLog {
     return records;
   }
 
-  boolean isPending(long hash) {
+  public boolean isPending(long hash) {
     return pendingWrites.containsKey(hash);
   }
 
-  int getPendingCount() {
+  public int getPendingCount() {
     return pendingWrites.size();
   }
 
-  long countPendingWithoutTask() {
-    return pendingWrites
-        .keySet()
-        .longStream()
-        .filter(hash -> leader.tasks.get(hash) == null)
-        .count();
+  public long countPending(LongPredicate hashFilter) {
+    return pendingWrites.keySet().longStream().filter(hashFilter).count();
   }
 
-  boolean isFull() {
-    return bytesInFlight + entry.getLength() + noticeBytes >= MAX_BYTES_IN_FLIGHT;
+  public boolean isFull() {
+    return bytesInFlight + entry.getLength() + notices.getByteCount() >= MAX_BYTES_IN_FLIGHT;
   }
 
   /** Returns the version that the next notice will have. Entries apply in order or not at all. */
-  long getNextVersion() {
-    return lastVersion + 1;
+  public long getNextVersion() {
+    return notices.getNextVersion();
   }
 
   /** Writes a fact, with the notice for its new version if it has one, in the same entry. */
-  void writeFact(long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
+  public void writeFact(long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
     if (record == null) {
       openEntry().deleteFact(hash);
     } else {
       openEntry().putFact(hash, record);
     }
     if (notice != null) {
-      Notice numbered = notice.setVersion(++lastVersion).build();
-      notices.addNotices(numbered);
-      noticeBytes += numbered.getSerializedSize();
+      notices.addNotice(notice, record);
     }
     openBatch.hashes.add(hash);
     pendingWrites.put(hash, new PendingWrite(record, openBatch));
-    if (leader.lookups.hasWaiters(hash) || leader.watchers.isAwaited(hash)) {
+    if (listener.isAwaited(hash)) {
       expediteEntry();
     }
   }
 
+  /**
+   * Call whenever a fact fails. The first failure after a commit logs a withdrawal, with a new
+   * version and a notice, and returns true. Only a stale commit is withdrawn, so a replica that
+   * lacks the withdrawal finds its own copy stale after a barrier, and never answers VALID.
+   *
+   * @param revision the present revision of the evidence table
+   */
+  public boolean withdrawFact(long hash, long revision) {
+    FactRecord record = getLatest(hash);
+    if (record == null
+        || !record.isCommitted()
+        || record.isWithdrawn()
+        || store.isCurrent(record)) {
+      return false;
+    }
+    writeFact(
+        hash,
+        record.withWithdrawal(getNextVersion()),
+        Notice.newBuilder()
+            .setKeyBytes(record.getKey())
+            .setRevision(revision)
+            .setIsWithdrawn(true));
+    return true;
+  }
+
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */
-  ShardEntry openEntry() {
-    if (entry.getLength() + noticeBytes >= MAX_ENTRY_BYTES) {
+  public ShardEntry openEntry() {
+    if (entry.getLength() + notices.getByteCount() >= MAX_ENTRY_BYTES) {
       flushEntry();
     }
     if (entry.getLength() == 0) {
-      entry.begin(leader.term, ++ordinal);
+      entry.begin(term, ++ordinal);
       queueFlush();
     }
     return entry;
   }
 
   /** Appends the pending write of a fact without delay, because a lookup or a repair needs it. */
-  void expedite(long hash) {
+  public void expedite(long hash) {
     PendingWrite pending = pendingWrites.get(hash);
     if (pending != null && pending.batch() == openBatch) {
       expediteEntry();
@@ -155,13 +203,13 @@ final class LeaderLog {
   }
 
   /** Like {@link #addCallback}, and appends the open entry without delay. */
-  void afterApplied(Runnable onApplied, Runnable onLeaderStop) {
+  public void afterApplied(Runnable onApplied, Runnable onLeaderStop) {
     expediteEntry();
     addCallback(onApplied, onLeaderStop);
   }
 
   /** Runs {@code onApplied} once everything written so far has applied, which may be now. */
-  void addCallback(Runnable onApplied, Runnable onLeaderStop) {
+  public void addCallback(Runnable onApplied, Runnable onLeaderStop) {
     Batch last = entry.getLength() > 0 ? openBatch : batchesInFlight.peekLast();
     if (last == null) {
       onApplied.run();
@@ -177,8 +225,8 @@ final class LeaderLog {
       return;
     }
     long intervalNanos =
-        leader.scheduler.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
-    long delayNanos = flushedNanos + intervalNanos - leader.loop.getNanoTime();
+        listener.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
+    long delayNanos = flushedNanos + intervalNanos - loop.getNanoTime();
     if (openBatch.isAwaited || delayNanos <= 0) {
       flush.queueRun();
     } else {
@@ -190,21 +238,17 @@ final class LeaderLog {
     if (entry.getLength() == 0) {
       return;
     }
-    if (notices.getNoticesCount() > 0) {
-      entry.addNotices(notices.setShard(leader.shard).setLastVersion(lastVersion).build());
-      notices.clear();
-      noticeBytes = 0;
-    }
+    notices.drainTo(entry);
     byte[] payload = entry.takeBytes();
-    flushedNanos = leader.loop.getNanoTime();
+    flushedNanos = loop.getNanoTime();
     openBatch.byteCount = payload.length;
     bytesInFlight += payload.length;
     batchesInFlight.add(openBatch);
     openBatch = new Batch();
-    leader.replica.getGroup().append(leader.term, payload);
+    appender.accept(payload);
   }
 
-  void onEntryApplied() {
+  public void onEntryApplied() {
     Batch batch = batchesInFlight.remove();
     bytesInFlight -= batch.byteCount;
     for (int index = 0; index < batch.hashes.size(); index++) {
@@ -212,15 +256,15 @@ final class LeaderLog {
       PendingWrite pending = pendingWrites.get(hash);
       if (pending != null && pending.batch() == batch) {
         pendingWrites.remove(hash);
-        leader.onFactApplied(hash);
+        listener.onFactApplied(hash);
       }
     }
     batch.callbacks.forEach(callback -> callback.onApplied().run());
-    leader.onEntryApplied();
+    listener.onEntryApplied();
     queueFlush();
   }
 
-  void stop() {
+  public void stop() {
     batchesInFlight.add(openBatch);
     for (Batch batch : batchesInFlight) {
       batch.callbacks.forEach(callback -> callback.onLeaderStop().run());

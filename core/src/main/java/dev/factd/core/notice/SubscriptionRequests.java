@@ -1,6 +1,8 @@
-package dev.factd.core.shard;
+package dev.factd.core.notice;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Outbox;
+import dev.factd.core.log.LeaderLog;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
@@ -13,38 +15,40 @@ import java.util.function.Consumer;
  * Logs subscribe and unsubscribe requests, and answers them from the applied outbox. Runs on the
  * shard loop.
  */
-final class SubscriptionRequests {
-  private final ShardLeader leader;
+public final class SubscriptionRequests {
+  private final int shard;
+  private final LeaderLog log;
   private final Outbox outbox;
+  private final NoticeDelivery delivery;
 
-  SubscriptionRequests(ShardLeader leader) {
-    this.leader = leader;
-    this.outbox = leader.store.getOutbox();
+  public SubscriptionRequests(int shard, LeaderLog log, Outbox outbox, NoticeDelivery delivery) {
+    this.shard = shard;
+    this.log = log;
+    this.outbox = outbox;
+    this.delivery = delivery;
   }
 
-  void subscribe(SubscribeRequest request, Consumer<ShardReply.Builder> replier) {
-    leader
-        .log
-        .openEntry()
-        .subscribe(request.getName(), request.getPrefix(), request.getRequestId());
-    leader.log.afterApplied(
+  public void subscribe(
+      SubscribeRequest request, Consumer<ShardReply.Builder> replier, Runnable onLeaderStop) {
+    log.openEntry().subscribe(request.getName(), request.getPrefix(), request.getRequestId());
+    log.afterApplied(
         () -> {
-          leader.delivery.assignConsumers();
+          delivery.assignConsumers();
           replier.accept(createSubscribeReply(request));
         },
-        () -> leader.requests.refuseRequest(replier));
+        onLeaderStop);
   }
 
   private ShardReply.Builder createSubscribeReply(SubscribeRequest request) {
     String name = request.getName();
     Outbox.Subscription stored = outbox.getSubscriptions().get(name);
     if (stored != null && !stored.prefix().equals(request.getPrefix())) {
-      return RequestServer.createErrorReply(
+      return createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           String.format(
               Locale.ROOT,
               "shard %d has subscription %s with prefix \"%s\"",
-              leader.shard,
+              shard,
               name,
               stored.prefix()));
     }
@@ -56,7 +60,7 @@ final class SubscriptionRequests {
           .setError(NoticeDelivery.createResynchronizationError(name).getDetail());
     }
     if (stored == null && outbox.isAtSubscriptionLimit()) {
-      return RequestServer.createErrorReply(
+      return createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "the cluster has "
               + Limits.MAX_SUBSCRIPTION_COUNT
@@ -65,20 +69,25 @@ final class SubscriptionRequests {
     return createExpiryReply(request.getRequestId());
   }
 
-  void unsubscribe(UnsubscribeRequest request, Consumer<ShardReply.Builder> replier) {
-    leader.delivery.unsubscribe(request.getName(), request.getRequestId());
-    leader.log.afterApplied(
+  public void unsubscribe(
+      UnsubscribeRequest request, Consumer<ShardReply.Builder> replier, Runnable onLeaderStop) {
+    delivery.unsubscribe(request.getName(), request.getRequestId());
+    log.afterApplied(
         () ->
             replier.accept(
                 outbox.getChanges().hasChangeSince(request.getName(), request.getRequestId())
                     ? ShardReply.newBuilder()
                     : createExpiryReply(request.getRequestId())),
-        () -> leader.requests.refuseRequest(replier));
+        onLeaderStop);
   }
 
   private static ShardReply.Builder createExpiryReply(long requestId) {
-    return RequestServer.createErrorReply(
+    return createErrorReply(
         ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
         "request_id " + requestId + " is older than the history of subscription changes");
+  }
+
+  private static ShardReply.Builder createErrorReply(ErrorCode code, String message) {
+    return ShardReply.newBuilder().setError(new RequestException(code, message).getDetail());
   }
 }

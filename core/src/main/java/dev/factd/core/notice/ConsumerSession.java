@@ -1,4 +1,4 @@
-package dev.factd.core.shard;
+package dev.factd.core.notice;
 
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
@@ -12,5 +12,9 @@ public final class ConsumerSession {
   public ConsumerSession(ConsumerHello hello, Session.Sink<ConsumeResponse> sink) {
     this.hello = hello;
     this.sink = sink;
+  }
+
+  public String getSubscription() {
+    return hello.getSubscription();
   }
 }

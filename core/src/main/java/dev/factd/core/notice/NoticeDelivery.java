@@ -1,8 +1,10 @@
-package dev.factd.core.shard;
+package dev.factd.core.notice;
 
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Outbox;
+import dev.factd.core.log.LeaderLog;
+import dev.factd.core.log.TermLoop;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.LeaderStatus;
@@ -10,18 +12,20 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.SubscriptionStatus;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends applied notices to consumers, and logs their acknowledgements as cursors. */
-final class NoticeDelivery {
+public final class NoticeDelivery {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
   private static final int MAX_BATCHES_PER_STEP = 64;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long TEMPORARY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -53,26 +57,72 @@ final class NoticeDelivery {
     }
   }
 
-  private final ShardLeader leader;
+  private final int shard;
+  private final TermLoop loop;
+  private final LeaderLog log;
+  private final long quotaBytes;
+  private final ConsumerRegistry registry;
+  private final LongSupplier flushIntervalNanos;
+  private final LeadershipCheck leadership;
   private final CoalescedTask step;
   private final Outbox outbox;
   private final Map<String, Feed> feeds = new LinkedHashMap<>();
   private long loggedNanos;
   private boolean isOutboxFull;
 
-  NoticeDelivery(ShardLeader leader) {
-    this.leader = leader;
-    this.step = leader.createCoalescedTask(this::sendNotices);
-    this.outbox = leader.store.getOutbox();
-    this.loggedNanos = leader.loop.getNanoTime();
+  /** {@code flushIntervalNanos} returns how long a message may wait to share a packet. */
+  public NoticeDelivery(
+      int shard,
+      TermLoop loop,
+      LeaderLog log,
+      Outbox outbox,
+      long quotaBytes,
+      ConsumerRegistry registry,
+      LongSupplier flushIntervalNanos,
+      LeadershipCheck leadership) {
+    this.shard = shard;
+    this.loop = loop;
+    this.log = log;
+    this.outbox = outbox;
+    this.quotaBytes = quotaBytes;
+    this.registry = registry;
+    this.flushIntervalNanos = flushIntervalNanos;
+    this.leadership = leadership;
+    this.step = new CoalescedTask(loop, this::onEntryApplied);
+    this.loggedNanos = loop.getNanoTime();
+  }
+
+  /** Call once, when the term starts. */
+  public void start() {
+    assignConsumers();
+    registry.getSubscriptionNames().forEach(this::checkConsumers);
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Call when a consumer of {@code subscription} has connected or disconnected. */
+  public void onConsumersChange(String subscription) {
+    assignConsumers();
+    checkConsumers(subscription);
+  }
+
+  /**
+   * Repeats until a leadership check succeeds, so that a consumer of no subscription gets an error.
+   */
+  private void checkConsumers(String name) {
+    List<ConsumerSession> sessions = registry.getSessions(name);
+    if (!sessions.isEmpty() && !outbox.getSubscriptions().containsKey(name)) {
+      leadership.confirmLeadership(
+          () -> rejectUnknownConsumers(sessions),
+          () -> loop.schedule(CONSUMER_CHECK_RETRY_NANOS, () -> checkConsumers(name)));
+    }
   }
 
   /** No lease is granted while this is true. No notice is ever dropped. */
-  boolean isOutboxFull() {
+  public boolean isOutboxFull() {
     return isOutboxFull;
   }
 
-  String getBlockingSubscription() {
+  public String getBlockingSubscription() {
     Outbox.Subscription slowest = outbox.findSlowestSubscription();
     return isOutboxFull && slowest != null ? slowest.name() : "";
   }
@@ -84,17 +134,13 @@ final class NoticeDelivery {
       Feed feed = feeds.get(subscription.name());
       // One entry may delete a subscription and create it again, with a later cursor.
       if (feed == null || feed.loggedVersion < subscription.cursor()) {
-        feed = new Feed(subscription.cursor(), leader.loop.getNanoTime());
+        feed = new Feed(subscription.cursor(), loop.getNanoTime());
         feeds.put(subscription.name(), feed);
       }
-      List<ConsumerSession> consumers =
-          leader.replica.host.getConsumerSessions().stream()
-              .filter(session -> session.hello.getSubscription().equals(subscription.name()))
-              .sorted(Comparator.comparingLong(session -> session.hello.getConsumerId()))
-              .toList();
+      List<ConsumerSession> consumers = registry.getSessions(subscription.name());
       feed.consumerCount = consumers.size();
       ConsumerSession consumer =
-          consumers.isEmpty() ? null : consumers.get(leader.shard % consumers.size());
+          consumers.isEmpty() ? null : consumers.get(shard % consumers.size());
       if (consumer != feed.consumer) {
         feed.consumer = consumer;
         feed.sentVersion = feed.acknowledgedVersion;
@@ -103,11 +149,11 @@ final class NoticeDelivery {
         feed.isStalled = false;
       }
     }
-    sendNotices();
+    onEntryApplied();
   }
 
   /** Call only after a leadership check: a deposed leader may lack a new subscription. */
-  void rejectUnknownConsumers(List<ConsumerSession> sessions) {
+  private void rejectUnknownConsumers(List<ConsumerSession> sessions) {
     for (ConsumerSession session : sessions) {
       String name = session.hello.getSubscription();
       if (!outbox.getSubscriptions().containsKey(name)) {
@@ -129,7 +175,7 @@ final class NoticeDelivery {
             .formatted(name));
   }
 
-  void acknowledge(ConsumerSession session, long version) {
+  public void acknowledge(ConsumerSession session, long version) {
     Feed feed = feeds.get(session.hello.getSubscription());
     if (feed == null || version > outbox.getLastVersion()) {
       return;
@@ -141,11 +187,11 @@ final class NoticeDelivery {
         && feed.unacknowledged.element().lastVersion() <= version) {
       feed.unacknowledgedBytes -= feed.unacknowledged.remove().byteCount();
     }
-    sendNotices();
+    onEntryApplied();
   }
 
-  void sendNotices() {
-    isOutboxFull = outbox.getByteCount() >= leader.replica.host.getConfig().outboxQuotaBytes();
+  public void onEntryApplied() {
+    isOutboxFull = outbox.getByteCount() >= quotaBytes;
     feeds.forEach(this::sendNotices);
   }
 
@@ -175,7 +221,7 @@ final class NoticeDelivery {
         }
         feed.consumer.sink.sendDeferrableResponse(
             ConsumeResponse.newBuilder().addBatches(batch).build(),
-            2 * leader.getFlushIntervalNanos());
+            2 * flushIntervalNanos.getAsLong());
         feed.unacknowledged.add(new SentBatch(batch.getLastVersion(), batch.getSerializedSize()));
         feed.unacknowledgedBytes += batch.getSerializedSize();
       }
@@ -195,8 +241,8 @@ final class NoticeDelivery {
   /** Forgets a subscription at once, so that no cursor of it reaches one with the same name. */
   void unsubscribe(String name, long requestId) {
     feeds.remove(name);
-    leader.log.openEntry().unsubscribe(name, requestId);
-    leader.log.afterApplied(leader::onConsumersChange, () -> {});
+    log.openEntry().unsubscribe(name, requestId);
+    log.afterApplied(() -> onConsumersChange(name), () -> {});
   }
 
   /** Deletes the temporary subscriptions that are abandoned or stop repairs. */
@@ -213,7 +259,9 @@ final class NoticeDelivery {
     }
   }
 
-  void tick(long now) {
+  private void tick() {
+    loop.schedule(TICK_NANOS, this::tick);
+    long now = loop.getNanoTime();
     if (now - loggedNanos < CURSOR_INTERVAL_NANOS && !isOutboxFull) {
       return;
     }
@@ -223,12 +271,12 @@ final class NoticeDelivery {
         (name, feed) -> {
           if (feed.acknowledgedVersion > feed.loggedVersion) {
             feed.loggedVersion = feed.acknowledgedVersion;
-            leader.log.openEntry().advanceCursor(name, feed.loggedVersion);
+            log.openEntry().advanceCursor(name, feed.loggedVersion);
           }
         });
   }
 
-  void fillStatus(LeaderStatus.Builder status) {
+  public void fillStatus(LeaderStatus.Builder status) {
     status.setBlockingSubscription(getBlockingSubscription());
     for (String name : outbox.getUnsynchronizedNames()) {
       status.addSubscriptionsBuilder().setName(name).setNeedsResynchronization(true);

@@ -1,0 +1,50 @@
+package dev.factd.core.inspect;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.RepairState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What inspection needs from a shard leader's repair engine. Runs on the shard loop. */
+public interface RepairView {
+  /**
+   * The repair of a STALE or FAILED fact.
+   *
+   * @param waitsFor the input facts, worker, function or subscription that {@code state} refers to
+   * @param attemptCount the unsuccessful attempts since an input last changed
+   * @param failure null unless the fact is FAILED
+   */
+  record Repair(
+      RepairState state, List<String> waitsFor, int attemptCount, @Nullable String failure) {}
+
+  /** Logs the root log's last redefinition or delete of the fact, if the shard has not yet. */
+  void applyDefinitionChange(long factHash);
+
+  /** Whether each redefinition and delete up to {@code revision} is written to the shard's log. */
+  boolean hasLoggedDefinitionChanges(long revision);
+
+  /**
+   * Whether every fact that is stale at {@code revision} has a repair, the failures whose inputs
+   * changed up to {@code revision} are cleared, and the reverse index covers the whole shard.
+   */
+  boolean hasProcessedRevision(long revision);
+
+  /** Returns the answer to a lookup of an applied record that has no pending write. */
+  LookupResult.Builder describeFact(@Nullable FactRecord record);
+
+  /** Returns null, at the cost of one hash table probe, if the fact has no repair. */
+  @Nullable Repair findRepair(long factHash);
+
+  /** Returns a copy of the hashes of all facts that have a repair, in any order. */
+  LongArrayList copyRepairHashes();
+
+  /**
+   * Returns the {@link dev.factd.core.table.KeyHash#getTag tags} of the facts whose last commit or
+   * last failed run may depend on an evidence key or a fact key, directly or through other facts.
+   * The result may have duplicates and false positives.
+   */
+  IntArrayList findDependentTags(long keyHash);
+}

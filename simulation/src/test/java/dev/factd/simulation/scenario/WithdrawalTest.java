@@ -1,0 +1,80 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Notice;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.List;
+
+/** The first failure after a commit is logged and announced, with a new version. */
+class WithdrawalTest {
+  private static final long INVALID_RATE = 13;
+
+  /** {@code price} throws on the invalid rate, and {@code quote} reads {@code price}. */
+  private static TestCluster createGraph(long seed, int shardCount) {
+    TestCluster context = new TestCluster(seed, shardCount);
+    context.putEvidence("rate", 1);
+    List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_RATE));
+    context.defineFact("price", new Program(FUNCTION, steps, Integer.MAX_VALUE, 1_000_000));
+    context.defineFact("quote", Key.ofFact("price"));
+    context.startWorker();
+    context.waitUntilValid("quote");
+    return context;
+  }
+
+  @SeededTest
+  void retriesAddNoNoticeAndTheSameValueReturnsAsChanged(long seed) {
+    try (TestCluster context = createGraph(seed, 3)) {
+      context.putEvidence("rate", INVALID_RATE);
+      LookupResult failed = context.waitForStatus("quote", FACT_STATUS_FAILED);
+      context.runFor(5_000);
+      context.putEvidence("rate", 1);
+      context.waitUntilValid("quote");
+
+      for (String key : List.of("price", "quote")) {
+        List<Notice> notices = context.collectNotices(key);
+        assertThat(notices).extracting(Notice::getIsWithdrawn).containsExactly(false, true, false);
+        assertThat(notices).noneMatch(Notice::getIsUnchanged);
+      }
+      assertThat(failed.getVersion())
+          .isEqualTo(context.collectNotices("quote").get(1).getVersion());
+    }
+  }
+
+  @SeededTest
+  void withdrawalSurvivesElectionAndRedefinition(long seed) {
+    try (TestCluster context = createGraph(seed, 1)) {
+      long commitVersion = context.waitUntilValid("price").getVersion();
+      context.putEvidence("rate", INVALID_RATE);
+      long version = context.waitForStatus("price", FACT_STATUS_FAILED).getVersion();
+      context.electLeader(SHARD_GROUP, 1);
+      context.redefineFact("price");
+
+      assertThat(context.waitForStatus("price", FACT_STATUS_FAILED).getVersion())
+          .isEqualTo(version);
+      assertThat(context.explainFact("price").getCommitVersion()).isEqualTo(commitVersion);
+      assertThat(context.collectNotices("price"))
+          .extracting(Notice::getVersion)
+          .containsExactly(commitVersion, version);
+    }
+  }
+
+  @SeededTest
+  void replicaThatLacksTheWithdrawalReturnsItsVersion(long seed) {
+    try (TestCluster context = createGraph(seed, 1)) {
+      context.runFor(500);
+      context.network.dropMessages(TestCluster.matchNode(1, SHARD_GROUP));
+      context.putEvidence("rate", INVALID_RATE);
+      long version = context.waitForStatus("price", FACT_STATUS_FAILED).getVersion();
+
+      LookupResult result = context.lookupFact(1, "price");
+      assertThat(result.getStatus()).isEqualTo(FACT_STATUS_FAILED);
+      assertThat(result.getVersion()).isEqualTo(version);
+    }
+  }
+}
