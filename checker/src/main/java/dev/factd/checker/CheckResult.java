@@ -14,8 +14,10 @@ import java.util.stream.Stream;
  * @param checkedOperationCount less than {@code operationCount} only if writes with unknown
  *     outcomes allowed too many explanations of an answer to try them all
  * @param unconvergedFactCount facts without a final state that is VALID and correct
- * @param constrainedLookupCount answered lookups that began after a known notice of the fact, or
- *     after a known overwrite in its closure, so that some older answer would have been a violation
+ * @param constrainedLookupCount answered lookups of a fact that had an older version, which would
+ *     have been a violation as a VALID answer
+ * @param noQuorumLookupCount lookups, refused ones included, that were sent to a node while P5 or
+ *     P6 restricted its answers
  */
 public record CheckResult(
     Map<Rule, Long> violationCounts,
@@ -26,7 +28,8 @@ public record CheckResult(
     long deliveredNoticeCount,
     long missingNoticeCount,
     long duplicateNoticeCount,
-    long constrainedLookupCount) {
+    long constrainedLookupCount,
+    long noQuorumLookupCount) {
 
   /** Returns the verdict on two disjoint sets of facts and evidence records together. */
   public CheckResult combine(CheckResult other) {
@@ -49,7 +52,8 @@ public record CheckResult(
         deliveredNoticeCount + other.deliveredNoticeCount,
         missingNoticeCount + other.missingNoticeCount,
         duplicateNoticeCount + other.duplicateNoticeCount,
-        constrainedLookupCount + other.constrainedLookupCount);
+        constrainedLookupCount + other.constrainedLookupCount,
+        noQuorumLookupCount + other.noQuorumLookupCount);
   }
 
   public long violationCount() {

@@ -25,6 +25,7 @@ public final class Checker implements AutoCloseable {
           new NoticeValidator(),
           QuorumValidator.MINORITY,
           QuorumValidator.REJOIN,
+          new RejoinValidator(),
           new ValueValidator(),
           new NeedlessStaleValidator());
 

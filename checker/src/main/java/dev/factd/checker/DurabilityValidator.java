@@ -10,6 +10,7 @@ import dev.factd.checker.history.Event.Status;
 import dev.factd.checker.history.Event.Write;
 import dev.factd.checker.history.Times;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -50,6 +51,7 @@ final class DurabilityValidator implements Validator {
   @Override
   public void checkEvidence(EvidenceHistory history) {
     checkWriteOrder(history);
+    checkReadOrder(history);
     for (Event event : history.events()) {
       if (event instanceof Event.EvidenceRead read) {
         long minRevision = history.run().getAcknowledgedRevision(read.startNanos(), 0);
@@ -66,6 +68,25 @@ final class DurabilityValidator implements Validator {
     Version required = timeline.getVersion(minRevision);
     if (timeline.getReflectedRevision(version, endNanos) < required.revision()) {
       history.report(P1_DURABILITY, "the read misses an acknowledged write", read, required);
+    }
+  }
+
+  /** A version that one read has revealed is visible to every later read, on every node. */
+  private static void checkReadOrder(EvidenceHistory history) {
+    List<Event.EvidenceRead> reads =
+        EventIndex.selectEvents(history.events(), Event.EvidenceRead.class);
+    if (reads.isEmpty()) {
+      return;
+    }
+    LowerBounds seen =
+        new LowerBounds(reads, Event.EvidenceRead::endNanos, Event.EvidenceRead::version);
+    EvidenceTimeline timeline = history.run().getTimeline(history.evidence());
+    for (Event.EvidenceRead read : reads) {
+      long minVersion = seen.getBound(read.startNanos());
+      if (timeline.getReflectedRevision(read.version(), read.endNanos()) < minVersion) {
+        history.report(
+            P1_DURABILITY, "version " + minVersion + " was seen before the read began", read);
+      }
     }
   }
 

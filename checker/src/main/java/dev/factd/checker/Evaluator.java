@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Evaluator {
   private static final int CACHE_SET_COUNT = 4096;
   private static final int CACHE_WAY_COUNT = 8;
+  // An evaluation with this many uncached reads is kept for the whole check.
+  private static final int COSTLY_READ_COUNT = 256;
   private static final int MAX_COMBINATION_COUNT = 20_000;
 
   /** Too many combinations of writes with unknown outcomes could explain an answer. */
@@ -26,6 +28,9 @@ final class Evaluator {
   private final Run run;
   // Each set holds the most recent evaluations first.
   private final @Nullable Evaluation[] cache = new Evaluation[CACHE_SET_COUNT * CACHE_WAY_COUNT];
+
+  // A costly evaluation counts as one read of its dependent, because it is never repeated.
+  private long readCount;
 
   Evaluator(Run run) {
     this.run = run;
@@ -43,9 +48,23 @@ final class Evaluator {
         return cached;
       }
     }
-    Evaluation evaluation = new Reader(revision, null).compute(fact);
+    Evaluation evaluation = findOrCompute(fact, revision);
     System.arraycopy(cache, first, cache, first + 1, CACHE_WAY_COUNT - 1);
     cache[first] = evaluation;
+    return evaluation;
+  }
+
+  private Evaluation findOrCompute(int fact, long revision) {
+    Evaluations known = run.costlyEvaluations.get(fact);
+    Evaluation evaluation = known == null ? null : known.findAt(revision);
+    if (evaluation == null) {
+      long startReadCount = readCount;
+      evaluation = new Reader(revision, null).compute(fact);
+      if (readCount - startReadCount >= COSTLY_READ_COUNT) {
+        run.costlyEvaluations.computeIfAbsent(fact, _ -> new Evaluations()).add(evaluation);
+        readCount = startReadCount;
+      }
+    }
     return evaluation;
   }
 
@@ -192,6 +211,7 @@ final class Evaluator {
 
     @Override
     public long readEvidence(int evidence) {
+      readCount++;
       EvidenceTimeline timeline = run.getTimeline(evidence);
       Version version = timeline.getVersion(revision);
       addRevisions(version.revision(), version.untilRevision(), evidence);
@@ -207,6 +227,7 @@ final class Evaluator {
 
     @Override
     public long readFact(int fact) {
+      readCount++;
       Evaluation input = evaluate(fact, revision);
       if (assumptions != null && input.isUncertain()) {
         input = assumptions.evaluations.get(fact);

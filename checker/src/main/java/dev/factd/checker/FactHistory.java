@@ -32,6 +32,8 @@ final class FactHistory {
   /** The lookups that were not refused. */
   final List<Lookup> lookups = new ArrayList<>();
 
+  final List<Lookup> refusedLookups = new ArrayList<>();
+
   /** Every version that any event mentions. */
   final NavigableMap<Long, Commit> commits = new TreeMap<>();
 
@@ -155,8 +157,8 @@ final class FactHistory {
     if (event instanceof Event.FactEvent factEvent && factEvent.version() > 0) {
       addCommit(factEvent.version());
     }
-    if (event instanceof Lookup lookup && lookup.status() != Status.REFUSED) {
-      lookups.add(lookup);
+    if (event instanceof Lookup lookup) {
+      (lookup.status() == Status.REFUSED ? refusedLookups : lookups).add(lookup);
     } else if (event instanceof Event.FinalFact state) {
       finalState = state;
     } else if (event instanceof Event.Leadership leadership) {

@@ -73,11 +73,13 @@ final class FenceValidator implements Validator {
     }
   }
 
-  /** A paused node processes a heartbeat only when it resumes. */
+  /** A paused or slow node may process a heartbeat as late as the end of its fault. */
   private static long getLastRenewal(Faults faults, Lease lease, Fault workerPause) {
     long renewalNanos = workerPause.startNanos() + HEARTBEAT_DELAY_NANOS;
     long latestNanos = renewalNanos;
-    for (Fault nodePause : faults.getFaults(FaultKind.NODE_PAUSE)) {
+    List<Fault> nodePauses = new ArrayList<>(faults.getFaults(FaultKind.NODE_PAUSE));
+    nodePauses.addAll(faults.getFaults(FaultKind.NODE_SLOW));
+    for (Fault nodePause : nodePauses) {
       if ((lease.node() == Event.ANY_NODE || lease.node() == nodePause.target())
           && Times.isBefore(nodePause.startNanos(), renewalNanos)) {
         latestNanos = Math.max(latestNanos, nodePause.endNanos() + HEARTBEAT_DELAY_NANOS);

@@ -21,6 +21,7 @@ final class Findings {
   final LongAdder missingNoticeCount = new LongAdder();
   final LongAdder duplicateNoticeCount = new LongAdder();
   final LongAdder constrainedLookupCount = new LongAdder();
+  final LongAdder noQuorumLookupCount = new LongAdder();
 
   private final Map<Rule, Long> violationCounts = new EnumMap<>(Rule.class);
   private final List<Violation> violations = new ArrayList<>();
@@ -47,7 +48,8 @@ final class Findings {
         deliveredNoticeCount.sum(),
         missingNoticeCount.sum(),
         duplicateNoticeCount.sum(),
-        constrainedLookupCount.sum());
+        constrainedLookupCount.sum(),
+        noQuorumLookupCount.sum());
   }
 
   private static String formatTimes(String text) {

@@ -12,8 +12,7 @@ final class FreshnessValidator implements Validator {
 
   private static void checkLookup(FactHistory history, Lookup lookup) {
     long revision = history.getRequiredRevision(lookup);
-    if (history.getAnnouncedVersion(lookup) > 0
-        || history.evaluator.evaluate(history.fact, revision).hasOverwrite()) {
+    if (hasObsoleteVersion(history, lookup, revision)) {
       history.findings.constrainedLookupCount.increment();
     }
     if (lookup.status() != Status.VALID) {
@@ -40,5 +39,17 @@ final class FreshnessValidator implements Validator {
           lookup,
           "expected " + history.evaluator.evaluate(history.fact, revision));
     }
+  }
+
+  /** Returns whether the fact had an older version that {@code lookup} must not return as VALID. */
+  private static boolean hasObsoleteVersion(FactHistory history, Lookup lookup, long revision) {
+    if (history.commits.isEmpty()) {
+      return false;
+    }
+    Commit first = history.commits.firstEntry().getValue();
+    return history.getAnnouncedVersion(lookup) > first.version
+        || (first.evaluation == null
+            ? history.evaluator.evaluate(history.fact, revision).hasOverwrite()
+            : first.evaluation.untilRevision() <= revision);
   }
 }

@@ -8,6 +8,7 @@ import dev.factd.checker.history.Event.Lookup;
 import dev.factd.checker.history.Event.Status;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** P5 and P6: a node without a usable majority acknowledges, grants and confirms nothing. */
 final class QuorumValidator implements Validator {
@@ -35,6 +36,13 @@ final class QuorumValidator implements Validator {
     if (faults.getFaults(kind).isEmpty()) {
       return;
     }
+    history.findings.noQuorumLookupCount.add(
+        Stream.concat(history.lookups.stream(), history.refusedLookups.stream())
+            .filter(
+                each ->
+                    faults.findEnclosing(kind, each.node(), each.startNanos(), each.startNanos())
+                        != null)
+            .count());
     for (Lookup lookup : history.lookups) {
       Fault fault =
           faults.findEnclosing(kind, lookup.node(), lookup.startNanos(), lookup.endNanos());

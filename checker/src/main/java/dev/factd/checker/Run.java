@@ -28,6 +28,9 @@ final class Run {
   final Faults faults;
   final List<Event.Subscription> subscriptions;
 
+  /** By fact: evaluations that took many reads. All threads share them. */
+  final Map<Integer, Evaluations> costlyEvaluations = new ConcurrentHashMap<>();
+
   private final LowerBounds acknowledgedRevisions;
   // What workers read of the records whose writes alone do not determine their timelines.
   private final Map<Integer, Set<Observation>> observations = new ConcurrentHashMap<>();

@@ -91,4 +91,13 @@ class DurabilityValidatorTest extends HistoryFixture {
     addWrite(RATE, 2, 0, Event.ANY_NODE, 100, 130, Event.WriteOutcome.APPLIED, 3);
     addWrite(RATE, 3, 110, 2);
   }
+
+  @Test
+  void detectsReadOlderThanAnEarlierReadOfAnUnacknowledgedWrite() throws IOException {
+    addUnknownWrite(RATE, 2, 100);
+    events.add(new Event.EvidenceRead(RATE, 0, toNanos(110), toNanos(111), 2, 2));
+    events.add(new Event.EvidenceRead(RATE, 1, toNanos(112), toNanos(113), 1, 1));
+
+    assertBrokenRules(Rule.P1_DURABILITY);
+  }
 }

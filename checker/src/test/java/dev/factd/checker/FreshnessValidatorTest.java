@@ -82,4 +82,15 @@ class FreshnessValidatorTest extends HistoryFixture {
     events.add(new Event.FinalFact(ROUNDED, Status.VALID, 5, 7));
     assertBrokenRules(Rule.P2_FRESHNESS);
   }
+
+  @Test
+  void countsOnlyLookupsWithAnOlderVersionAsConstrained() throws IOException {
+    addLookup(COST, 50, Status.VALID, 1, 10);
+    addRepairedChange();
+    addLookup(COST, 150, Status.VALID, 2, 20);
+    addNotice(QUOTE, 5, 2, 160);
+    addLookup(QUOTE, 170, Status.VALID, 5, 21);
+
+    assertThat(assertLegal().constrainedLookupCount()).isOne();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.factd.checker;
 
 import static dev.factd.checker.history.Event.ANY_NODE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.FaultKind;
@@ -93,5 +94,31 @@ class QuorumValidatorTest extends HistoryFixture {
     addAttempt(QUOTE, 11, 50, 100, 5);
     addNotice(QUOTE, 5, 1, 110);
     assertBrokenRules(Rule.P5_MINORITY);
+  }
+
+  @Test
+  void countsRefusedLookupsOnMinoritySide() throws IOException {
+    addFault(FaultKind.MINORITY, 0, 90, 500);
+    addLookup(COST, 80, Status.VALID, 1, 10);
+    addLookup(COST, 499, Status.REFUSED, 0, 0);
+
+    assertThat(assertLegal().noQuorumLookupCount()).isOne();
+  }
+
+  @Test
+  void detectsLookupFromOldDisk() throws IOException {
+    addRepairedChange();
+    addFault(FaultKind.DISK_LOSS, 0, 200, 300);
+    addLookup(COST, 310, Status.VALID, 1, 10);
+
+    assertBrokenRules(Rule.P1_DURABILITY, Rule.P2_FRESHNESS, Rule.P4_NOTICE, Rule.P6_REJOIN);
+  }
+
+  @Test
+  void detectsReadFromEmptyDisk() throws IOException {
+    addFault(FaultKind.DISK_LOSS, 0, 200, 300);
+    events.add(new Event.EvidenceRead(RATE, 0, toNanos(310), toNanos(311), 0, 0));
+
+    assertBrokenRules(Rule.P1_DURABILITY, Rule.P6_REJOIN);
   }
 }

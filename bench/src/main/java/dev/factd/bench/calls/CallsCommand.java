@@ -3,7 +3,7 @@ package dev.factd.bench.calls;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.FormatMethod;
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;

@@ -29,6 +29,7 @@ public final class Graph implements Oracle {
   private final Family[] evidenceFamilies;
   private final Family[] factFamilies;
   private final FactFunctionModel[] functions;
+  private final Family probeFamily;
   private final int recordCount;
   private final boolean hasDefinitionChanges;
 
@@ -47,6 +48,8 @@ public final class Graph implements Oracle {
     factFamilies = facts.toArray(Family[]::new);
     recordCount = evidence.stream().mapToInt(Family::count).sum();
     functions = new FactFunctionModel[facts.size()];
+    probeFamily =
+        new Family("bench.probe", false, recordCount + functions.length, 1, Long.BYTES, 0);
     for (int index = 0; index < functions.length; index++) {
       Family family = facts.get(index);
       functions[index] =
@@ -114,7 +117,9 @@ public final class Graph implements Oracle {
   }
 
   public Family getEvidenceFamily(int evidence) {
-    return evidenceFamilies[findFamilyIndex(evidenceFamilies, evidence)];
+    return evidence == getProbeId()
+        ? probeFamily
+        : evidenceFamilies[findFamilyIndex(evidenceFamilies, evidence)];
   }
 
   /** Returns the family of an input reference. */
@@ -159,9 +164,14 @@ public final class Graph implements Oracle {
     return recordCount + findFamilyIndex(factFamilies, family.firstId());
   }
 
+  /** Returns the id of a record that no fact reads, and that the initial load omits. */
+  public int getProbeId() {
+    return probeFamily.firstId();
+  }
+
   /** Returns the evidence id that models a fact's definition. Its digest is the parameter. */
   public int getDefinitionId(int fact) {
-    return recordCount + functions.length + 2 * fact;
+    return probeFamily.getEndId() + 2 * fact;
   }
 
   /** Returns the evidence id that models a fact's invalidations. */
@@ -219,7 +229,7 @@ public final class Graph implements Oracle {
       return (evidence == getDefinitionId(fact) ? "definition " : "invalidation ")
           + getFactKey(fact);
     }
-    return evidence < recordCount
+    return evidence < recordCount || evidence == getProbeId()
         ? getEvidenceFamily(evidence).getKey(evidence)
         : "function " + factFamilies[evidence - recordCount].name();
   }

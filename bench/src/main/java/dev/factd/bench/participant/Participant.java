@@ -1,6 +1,6 @@
 package dev.factd.bench.participant;
 
-import dev.factd.bench.Credentials;
+import dev.factd.bench.client.Credentials;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;

@@ -3,7 +3,7 @@ package dev.factd.bench.participant;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
-import dev.factd.bench.Credentials;
+import dev.factd.bench.client.Credentials;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;

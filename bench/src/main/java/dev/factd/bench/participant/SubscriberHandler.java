@@ -1,7 +1,7 @@
 package dev.factd.bench.participant;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.sample.NoticeSample;
 import dev.factd.bench.sample.SampleWriter;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.report.ServiceGap.Request;
-import dev.factd.bench.run.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.checker.history.Event.AttemptOutcome;
 import dev.factd.protocol.Slots;

@@ -2,8 +2,7 @@ package dev.factd.bench.report;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.factd.bench.Clients;
-import dev.factd.bench.run.Measurements;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.sample.LookupSample;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;

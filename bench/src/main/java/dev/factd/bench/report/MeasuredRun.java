@@ -1,7 +1,6 @@
 package dev.factd.bench.report;
 
 import dev.factd.bench.graph.Graph;
-import dev.factd.bench.run.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Workload;
 import dev.factd.protocol.Topology;

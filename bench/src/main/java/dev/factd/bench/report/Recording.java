@@ -3,7 +3,6 @@ package dev.factd.bench.report;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.graph.Dependents;
 import dev.factd.bench.graph.Graph;
-import dev.factd.bench.run.Measurements;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.sample.NoticeSample;

@@ -29,6 +29,7 @@ public record Report(ObjectNode json) {
             .put("operation_count", check.operationCount())
             .put("checked_operation_count", check.checkedOperationCount())
             .put("constrained_lookup_count", check.constrainedLookupCount())
+            .put("no_quorum_lookup_count", check.noQuorumLookupCount())
             .put("unconverged_fact_count", check.unconvergedFactCount());
     ObjectNode counts = json.putObject("violation_counts");
     check.violationCounts().forEach((rule, count) -> counts.put(rule.name(), count));

@@ -2,7 +2,6 @@ package dev.factd.bench.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.graph.Dependents;
-import dev.factd.bench.run.Measurements;
 import dev.factd.bench.timing.Interval;
 import java.util.List;
 import java.util.OptionalLong;

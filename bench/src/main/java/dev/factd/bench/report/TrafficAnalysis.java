@@ -2,7 +2,6 @@ package dev.factd.bench.report;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.factd.bench.run.Measurements;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.timing.Interval;

@@ -1,7 +1,7 @@
 package dev.factd.bench.run;
 
 import com.google.common.net.HostAndPort;
-import dev.factd.bench.Credentials;
+import dev.factd.bench.client.Credentials;
 import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.workload.Workload;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import dev.factd.bench.report.Measurements;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import dev.factd.launcher.LocalNode;

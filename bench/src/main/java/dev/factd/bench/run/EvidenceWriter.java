@@ -1,15 +1,12 @@
 package dev.factd.bench.run;
 
-import com.google.common.base.Throwables;
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
+import dev.factd.bench.report.Measurements;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.client.FactdClient;
-import dev.factd.client.FactdException;
-import dev.factd.client.PermanentException;
-import dev.factd.client.RetryableException;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.Put;
@@ -160,7 +157,13 @@ public final class EvidenceWriter implements AutoCloseable {
     return call.handle(
         (response, failure) -> {
           long endNanos = System.nanoTime();
-          WriteOutcome outcome = classifyOutcome(response, failure);
+          if (failure != null) {
+            lastFailure = failure;
+          }
+          WriteOutcome outcome = Clients.classifyOutcome(response, failure);
+          if (outcome == WriteOutcome.APPLIED) {
+            run.getProbes().probeDependents(records.getFirst());
+          }
           long revision =
               outcome == WriteOutcome.APPLIED ? Revisions.getEntryRevision(response) : 0;
           if (generation == LOAD_GENERATION && outcome == WriteOutcome.APPLIED) {
@@ -197,20 +200,5 @@ public final class EvidenceWriter implements AutoCloseable {
           return new Measurements.Write(
               records, generation, scheduledNanos, sendNanos, endNanos, revision);
         });
-  }
-
-  private WriteOutcome classifyOutcome(WriteResponse response, @Nullable Throwable failure) {
-    if (failure == null) {
-      return response.getOutcome() == dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED
-          ? WriteOutcome.APPLIED
-          : WriteOutcome.UNKNOWN;
-    }
-    lastFailure = failure;
-    boolean isRefused =
-        Throwables.getCausalChain(failure).stream()
-            .filter(cause -> cause instanceof FactdException)
-            .limit(1)
-            .anyMatch(e -> e instanceof RetryableException || e instanceof PermanentException);
-    return isRefused ? WriteOutcome.REFUSED : WriteOutcome.UNKNOWN;
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event.NodeFault;
@@ -17,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Injects faults into local processes. Each method blocks for the fault's duration, ends the fault,
@@ -28,6 +31,7 @@ public final class Faults {
 
   private final Run run;
   private final Partitions partitions;
+  private final Queue<Event.Fault> outages = new ConcurrentLinkedQueue<>();
   private final Membership membership;
   private final GrayFaults grayFaults;
   private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
@@ -49,11 +53,11 @@ public final class Faults {
   }
 
   /** ROLLBACK_NODE needs an earlier {@link LocalNode#saveDataDirectory}. */
-  public void injectNodeFault(NodeFault.Kind kind, int nodeId, Duration duration)
+  public void injectNodeFault(NodeFault.Kind kind, int nodeId, FaultDuration duration)
       throws IOException, InterruptedException {
     LocalNode node = run.getCluster().getNode(nodeId);
     String type = kind.name().toLowerCase(Locale.ROOT);
-    run.printProgress("%s %d for %s s", type, nodeId, duration.toMillis() / 1e3);
+    run.printProgress("%s %d %s", type, nodeId, duration);
     long startNanos = System.nanoTime();
     long endNanos =
         kind == NodeFault.Kind.PAUSE_NODE
@@ -63,26 +67,27 @@ public final class Faults {
   }
 
   /** With {@code isOneWay}, only the messages that {@code nodeIds} send are dropped. */
-  public void partitionNodes(List<Integer> nodeIds, boolean isOneWay, Duration duration)
+  public void partitionNodes(List<Integer> nodeIds, boolean isOneWay, FaultDuration duration)
       throws IOException, InterruptedException {
-    run.printProgress("partition %s for %s s", nodeIds, duration.toMillis() / 1e3);
+    run.printProgress("partition %s %s", nodeIds, duration);
     var partition = new Partitions.Partition(nodeIds, isOneWay);
     long startNanos = System.nanoTime();
     partitions.addPartition(partition);
-    Thread.sleep(duration);
+    duration.waitUntilEnd();
     partitions.removePartition(partition);
     recordRejoin("partition", nodeIds, new Interval(startNanos, System.nanoTime()));
   }
 
-  public void pauseWorker(int index, Duration duration) throws IOException, InterruptedException {
-    run.printProgress("pause worker %d for %s s", index, duration.toMillis() / 1e3);
+  public void pauseWorker(int index, FaultDuration duration)
+      throws IOException, InterruptedException {
+    run.printProgress("pause worker %d %s", index, duration);
     long signalNanos = System.nanoTime();
     // An overlapping pause waits, because its SIGCONT would falsify this window.
     synchronized (workerPauseLocks.computeIfAbsent(index, _ -> new Object())) {
       JavaProcess process = run.getParticipants().getProcess(Role.WORKER, index);
       process.pause();
       long startNanos = System.nanoTime();
-      Thread.sleep(duration);
+      duration.waitUntilEnd();
       if (process.isAlive()) {
         recordFault(FaultKind.WORKER_PAUSE, index, startNanos);
       }
@@ -93,15 +98,16 @@ public final class Faults {
         .add(new Measurements.Outage(index, new Interval(signalNanos, System.nanoTime())));
   }
 
-  public void killWorker(int index, Duration duration) throws IOException, InterruptedException {
-    run.printProgress("kill worker %d for %s s", index, duration.toMillis() / 1e3);
+  public void killWorker(int index, FaultDuration duration)
+      throws IOException, InterruptedException {
+    run.printProgress("kill worker %d %s", index, duration);
     restartParticipant(Role.WORKER, index, duration);
   }
 
   /** Kills the subscriber after it has received a batch and before it acknowledges that batch. */
-  public void stopSubscriber(int index, Duration duration)
+  public void stopSubscriber(int index, FaultDuration duration)
       throws IOException, InterruptedException {
-    run.printProgress("stop subscriber %d for %s s", index, duration.toMillis() / 1e3);
+    run.printProgress("stop subscriber %d %s", index, duration);
     long startNanos = System.nanoTime();
     run.getParticipants().requestOne(Role.SUBSCRIBER, index, new Message.WithholdAcknowledgement());
     restartParticipant(Role.SUBSCRIBER, index, duration);
@@ -162,20 +168,20 @@ public final class Faults {
   }
 
   /** Returns the time at which the node was resumed. */
-  private long pauseNode(LocalNode node, Duration duration)
+  private long pauseNode(LocalNode node, FaultDuration duration)
       throws IOException, InterruptedException {
     node.pause();
     long startNanos = System.nanoTime();
-    Thread.sleep(duration);
-    recordFault(FaultKind.NODE_PAUSE, node.getId(), startNanos);
+    duration.waitUntilEnd();
+    recordOutage(FaultKind.NODE_PAUSE, node.getId(), startNanos);
     node.resume();
     return System.nanoTime();
   }
 
   /** Returns the time at which the node was restarted. */
-  private long restartNode(LocalNode node, NodeFault.Kind kind, Duration duration)
+  private long restartNode(LocalNode node, NodeFault.Kind kind, FaultDuration duration)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + duration.toNanos();
+
     allowExit(node.getId());
     node.kill();
     long startNanos = System.nanoTime();
@@ -184,8 +190,8 @@ public final class Faults {
     } else if (kind == NodeFault.Kind.ROLLBACK_NODE) {
       node.restoreDataDirectory();
     }
-    Thread.sleep(Duration.ofNanos(deadlineNanos - System.nanoTime()));
-    recordFault(
+    duration.waitUntilEnd();
+    recordOutage(
         kind == NodeFault.Kind.KILL_NODE ? FaultKind.NODE_DOWN : FaultKind.DISK_LOSS,
         node.getId(),
         startNanos);
@@ -194,15 +200,31 @@ public final class Faults {
     return System.nanoTime();
   }
 
-  private void restartParticipant(Role role, int index, Duration duration)
+  private void restartParticipant(Role role, int index, FaultDuration duration)
       throws IOException, InterruptedException {
     run.getParticipants().killProcess(role, index);
-    Thread.sleep(duration);
+    duration.waitUntilEnd();
     run.getParticipants().restartProcess(role, index);
   }
 
   /** Adds a fault that ends now to the history. */
   public void recordFault(FaultKind kind, int target, long startNanos) {
     run.getHistory().append(new Event.Fault(kind, target, startNanos, System.nanoTime()));
+  }
+
+  /** Like {@link #recordFault}, for a node that was unavailable for the whole window. */
+  void recordOutage(FaultKind kind, int nodeId, long startNanos) {
+    Event.Fault outage = new Event.Fault(kind, nodeId, startNanos, System.nanoTime());
+    outages.add(outage);
+    run.getHistory().append(outage);
+  }
+
+  /** Records nothing for a cluster with spare nodes, in which the voters may have changed. */
+  void recordBlockedRecoveries() {
+    if (run.hasLocalCluster()
+        && run.getCluster().getNodes().size() == run.getWorkload().cluster().replicaCount()) {
+      List<Integer> voters = run.getCluster().getNodes().stream().map(LocalNode::getId).toList();
+      run.getHistory().appendAll(BlockedRecoveries.listWindows(outages, voters));
+    }
   }
 }

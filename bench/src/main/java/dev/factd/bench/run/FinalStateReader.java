@@ -1,6 +1,6 @@
 package dev.factd.bench.run;
 
-import dev.factd.bench.Batches;
+import dev.factd.bench.client.Batches;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.graph.Family;

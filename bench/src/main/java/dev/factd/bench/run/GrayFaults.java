@@ -8,7 +8,6 @@ import dev.factd.checker.history.Event.FaultKind;
 import dev.factd.launcher.CpuThrottle;
 import dev.factd.launcher.LocalNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,58 +28,56 @@ public final class GrayFaults {
     this.partitions = partitions;
   }
 
-  public void cutLink(List<Integer> nodeIds, Duration duration)
+  public void cutLink(List<Integer> nodeIds, FaultDuration duration)
       throws IOException, InterruptedException {
-    run.printProgress("cut_link %s for %s s", nodeIds, duration.toMillis() / 1e3);
+    run.printProgress("cut_link %s %s", nodeIds, duration);
     long startNanos = System.nanoTime();
     partitions.cutLink(nodeIds);
     try {
-      Thread.sleep(duration);
+      duration.waitUntilEnd();
     } finally {
       partitions.restoreLink(nodeIds);
     }
     recordFault("cut_link", nodeIds, startNanos);
   }
 
-  public void isolateWorkers(LocalNode node, Duration duration) throws InterruptedException {
-    run.printProgress("isolate_workers %d for %s s", node.getId(), duration.toMillis() / 1e3);
+  public void isolateWorkers(LocalNode node, FaultDuration duration) throws InterruptedException {
+    run.printProgress("isolate_workers %d %s", node.getId(), duration);
     WorkerProxy proxy = run.getParticipants().getWorkerProxy();
     long startNanos = System.nanoTime();
     proxy.beginIsolation(node.getEndpoint());
     try {
-      Thread.sleep(duration);
+      duration.waitUntilEnd();
     } finally {
       proxy.endIsolation(node.getEndpoint());
+      run.getFaults().recordFault(FaultKind.NODE_SLOW, node.getId(), startNanos);
     }
     recordFault("isolate_workers", List.of(node.getId()), startNanos);
   }
 
-  public void slowNode(LocalNode node, Slowdown slowdown, Duration duration)
+  public void slowNode(LocalNode node, Slowdown slowdown, FaultDuration duration)
       throws IOException, InterruptedException {
-    run.printProgress(
-        "slow_node %d for %s s: %s", node.getId(), duration.toMillis() / 1e3, slowdown);
+    run.printProgress("slow_node %d %s: %s", node.getId(), duration, slowdown);
     long startNanos = System.nanoTime();
     updateDelays(node, slowdowns -> slowdowns.add(slowdown));
-    try {
-      if (slowdown.cpuFraction() < 1) {
-        CpuThrottle.throttleProcess(node.getProcess(), slowdown.cpuFraction(), duration);
-      } else {
-        Thread.sleep(duration);
-      }
+    try (CpuThrottle _ =
+        slowdown.cpuFraction() < 1
+            ? new CpuThrottle(node.getProcess(), slowdown.cpuFraction())
+            : null) {
+      duration.waitUntilEnd();
     } finally {
       updateDelays(node, slowdowns -> slowdowns.remove(slowdown));
-      if (slowdown.cpuFraction() < 1) {
-        run.getFaults().recordFault(FaultKind.NODE_PAUSE, node.getId(), startNanos);
-      }
+      run.getFaults().recordFault(FaultKind.NODE_SLOW, node.getId(), startNanos);
     }
     recordFault("slow_node", List.of(node.getId()), startNanos);
   }
 
-  public void breakWorker(int index, Duration duration) throws IOException, InterruptedException {
-    run.printProgress("break worker %d for %s s", index, duration.toMillis() / 1e3);
+  public void breakWorker(int index, FaultDuration duration)
+      throws IOException, InterruptedException {
+    run.printProgress("break worker %d %s", index, duration);
     run.getParticipants().sendToOne(Role.WORKER, index, new Message.BreakFunctions(true));
     try {
-      Thread.sleep(duration);
+      duration.waitUntilEnd();
     } finally {
       run.getParticipants().sendToOne(Role.WORKER, index, new Message.BreakFunctions(false));
     }

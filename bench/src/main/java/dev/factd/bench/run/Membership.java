@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalNode;

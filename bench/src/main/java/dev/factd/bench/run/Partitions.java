@@ -94,14 +94,12 @@ final class Partitions {
   /** Records the time since the last change, for each node without a majority of root voters. */
   private void recordMinorityWindows() {
     long startNanos = lastChangeNanos + ACTIVATION_DELAY.toNanos();
-    long endNanos = System.nanoTime();
-    if (endNanos <= startNanos) {
+    if (System.nanoTime() <= startNanos) {
       return;
     }
     for (LocalNode node : run.getCluster().getMemberNodes()) {
       if (activePartitions.stream().anyMatch(partition -> isMinority(node.getId(), partition))) {
-        run.getHistory()
-            .append(new Event.Fault(Event.FaultKind.MINORITY, node.getId(), startNanos, endNanos));
+        run.getFaults().recordOutage(Event.FaultKind.MINORITY, node.getId(), startNanos);
       }
     }
   }

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.report.MeasuredRun;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.HistoryWriter;
@@ -50,6 +51,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
   private final EvidenceWriter writer;
   private final ClusterMonitor monitor;
   private final Faults faults;
+  private final Probes probes = new Probes(this);
   private volatile Topology topology = Topology.getDefaultInstance();
   private volatile @Nullable Interval window;
   private @Nullable Throwable failure;
@@ -70,6 +72,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
       participants = new Participants(this);
       cluster = options.endpoints.isEmpty() ? startCluster() : null;
       resources.register(participants::close);
+      resources.register(probes::close);
       writer = new EvidenceWriter(this);
       resources.register(writer::close);
       monitor = new ClusterMonitor(this);
@@ -150,6 +153,10 @@ public final class Run implements MeasuredRun, AutoCloseable {
 
   public EvidenceWriter getWriter() {
     return writer;
+  }
+
+  public Probes getProbes() {
+    return probes;
   }
 
   public Faults getFaults() {

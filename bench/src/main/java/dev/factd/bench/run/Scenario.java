@@ -5,6 +5,7 @@ import dev.factd.bench.control.Role;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.graph.IndexSampler;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.timing.OpenLoop;
 import dev.factd.bench.timing.Sleeps;
@@ -84,6 +85,7 @@ final class Scenario {
   void runMeasurement(List<RunAction> extraActions) throws Exception {
     saveDataDirectories();
     run.getParticipants().setMeasuring(true);
+    Future<?> probes = run.getProbes().start();
     long warmupNanos = System.nanoTime() + START_DELAY.toNanos();
     long startNanos = warmupNanos + Sleeps.toNanos(run.getOptions().warmupSeconds);
     run.setWindow(
@@ -106,6 +108,8 @@ final class Scenario {
     timeline.cancel(true);
     waitForAll(threads);
     run.getWriter().waitUntilIdle();
+    probes.cancel(true);
+    run.getFaults().recordBlockedRecoveries();
   }
 
   private static void waitForAll(List<Future<?>> threads) throws Exception {
@@ -245,8 +249,8 @@ final class Scenario {
     };
   }
 
-  private static Duration toDuration(double seconds) {
-    return Duration.ofNanos(Sleeps.toNanos(seconds));
+  private static FaultDuration toDuration(double seconds) {
+    return FaultDuration.of(Duration.ofNanos(Sleeps.toNanos(seconds)));
   }
 
   private List<Integer> listRecords(String familyName, List<Integer> indexes) {
@@ -289,7 +293,7 @@ final class Scenario {
     int processCount = workload.workers().processCount();
     int targetCount =
         fault.fraction() == 0 ? 0 : (int) Math.max(1, Math.round(fault.fraction() * processCount));
-    Duration duration = toDuration(fault.durationSeconds());
+    FaultDuration duration = toDuration(fault.durationSeconds());
     List<Future<?>> threads = new ArrayList<>();
     for (int index : shuffleIndexes(processCount, random).subList(0, targetCount)) {
       RunAction action =

@@ -3,9 +3,10 @@ package dev.factd.bench.verify;
 import static dev.factd.bench.verify.VerifyWorkload.CHAIN_COUNT;
 
 import com.google.protobuf.ByteString;
+import dev.factd.bench.client.PinnedClient;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
-import dev.factd.bench.run.Measurements;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.run.Run;
 import dev.factd.checker.history.Event;
 import dev.factd.client.FactdClient;
@@ -15,6 +16,7 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.Put;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -39,14 +41,14 @@ final class ChangeTraffic {
 
   private final Run run;
   private final Graph graph;
-  private final List<PinnedClient> readers;
+  private final Collection<PinnedClient> readers;
   private final BooleanSupplier isStopped;
   private final Family discounts;
   private final List<Family> factFamilies;
   private final Set<Integer> deletedRecords = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastGeneration = new AtomicLong();
 
-  ChangeTraffic(Run run, List<PinnedClient> readers, BooleanSupplier isStopped) {
+  ChangeTraffic(Run run, Collection<PinnedClient> readers, BooleanSupplier isStopped) {
     this.run = run;
     this.readers = readers;
     this.isStopped = isStopped;

@@ -2,6 +2,7 @@ package dev.factd.bench.verify;
 
 import dev.factd.bench.control.Role;
 import dev.factd.bench.graph.Family;
+import dev.factd.bench.run.FaultDuration;
 import dev.factd.bench.run.Faults;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.run.RunAction;
@@ -52,13 +53,18 @@ final class FaultInjector {
   boolean injectFault(LocalNode node) throws Exception {
     int nodeId = node.getId();
     switch (type) {
-      case KILL_NODE -> faults.injectNodeFault(NodeFault.Kind.KILL_NODE, nodeId, duration);
-      case PAUSE_NODE -> faults.injectNodeFault(NodeFault.Kind.PAUSE_NODE, nodeId, duration);
-      case WIPE_NODE -> faults.injectNodeFault(NodeFault.Kind.WIPE_NODE, nodeId, duration);
-      case ROLLBACK_NODE -> faults.injectNodeFault(NodeFault.Kind.ROLLBACK_NODE, nodeId, duration);
-      case PARTITION -> faults.partitionNodes(List.of(nodeId), false, duration.plusSeconds(1));
+      case KILL_NODE ->
+          faults.injectNodeFault(NodeFault.Kind.KILL_NODE, nodeId, FaultDuration.of(duration));
+      case PAUSE_NODE ->
+          faults.injectNodeFault(NodeFault.Kind.PAUSE_NODE, nodeId, FaultDuration.of(duration));
+      case WIPE_NODE ->
+          faults.injectNodeFault(NodeFault.Kind.WIPE_NODE, nodeId, FaultDuration.of(duration));
+      case ROLLBACK_NODE ->
+          faults.injectNodeFault(NodeFault.Kind.ROLLBACK_NODE, nodeId, FaultDuration.of(duration));
+      case PARTITION ->
+          faults.partitionNodes(List.of(nodeId), false, FaultDuration.of(duration.plusSeconds(1)));
       case ONE_WAY_PARTITION ->
-          faults.partitionNodes(List.of(nodeId), true, duration.plusSeconds(1));
+          faults.partitionNodes(List.of(nodeId), true, FaultDuration.of(duration.plusSeconds(1)));
       case SLOW_NETWORK -> delayMessages(node);
       case SHARD_IN_MINORITY -> isolateShard();
       case KILL_CLUSTER -> killCluster();
@@ -119,7 +125,7 @@ final class FaultInjector {
     Future<?> thread = run.startThread("verify-membership", change);
     if (random.nextBoolean()) {
       Thread.sleep(duration);
-      faults.injectNodeFault(NodeFault.Kind.KILL_NODE, node.getId(), duration);
+      faults.injectNodeFault(NodeFault.Kind.KILL_NODE, node.getId(), FaultDuration.of(duration));
     }
     thread.get();
   }
@@ -175,7 +181,9 @@ final class FaultInjector {
   private void isolateShard() throws IOException, InterruptedException {
     List<List<Integer>> shards = listMinorityShards(run);
     faults.partitionNodes(
-        shards.get(random.nextInt(shards.size())), false, duration.plusSeconds(2));
+        shards.get(random.nextInt(shards.size())),
+        false,
+        FaultDuration.of(duration.plusSeconds(2)));
   }
 
   /**
@@ -192,7 +200,7 @@ final class FaultInjector {
     Future<?> partition =
         run.startThread(
             "verify-partition",
-            _ -> faults.partitionNodes(laggingIds, false, Duration.ofSeconds(3)));
+            _ -> faults.partitionNodes(laggingIds, false, FaultDuration.of(Duration.ofSeconds(3))));
     Thread.sleep(Duration.ofSeconds(2));
     long startNanos = beginOutage(List.of(damaged));
     for (int nodeId : pausedIds) {

@@ -3,7 +3,7 @@ package dev.factd.bench.verify;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.factd.bench.run.Measurements;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.run.RunAction;
 import dev.factd.bench.verify.FaultType.Scope;

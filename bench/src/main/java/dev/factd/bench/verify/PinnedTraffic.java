@@ -1,6 +1,7 @@
 package dev.factd.bench.verify;
 
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
+import dev.factd.bench.client.PinnedClient;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.run.Run;
@@ -11,15 +12,15 @@ import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /**
  * Sends lookups, reads and writes to every node, whatever its state, and asks every node again
- * after each of its writes and notice batches. Each node has its own writer thread.
+ * after each of its writes and notice batches. Each founding node has its own writer thread.
  */
 final class PinnedTraffic {
   private static final String SUBSCRIPTION = "verify-reread";
@@ -33,22 +34,14 @@ final class PinnedTraffic {
   private final Run run;
   private final Graph graph;
   private final Family prices;
-  private final List<PinnedClient> clients = new CopyOnWriteArrayList<>();
+  private final Collection<PinnedClient> clients;
   private volatile boolean isStopped;
 
   private PinnedTraffic(Run run) {
     this.run = run;
     graph = run.getGraph();
     prices = graph.getFamily(VerifyWorkload.PRICE);
-    connectToNewNodes();
-  }
-
-  /** A node that is added later gets reads, also before it has joined, but no writer thread. */
-  private void connectToNewNodes() {
-    while (clients.size() < run.getCluster().getNodes().size()) {
-      clients.add(
-          new PinnedClient(run.getCluster().getNode(clients.size()), graph, run.getHistory()));
-    }
+    clients = run.getProbes().getClients();
   }
 
   /** Sends the traffic while {@code action} runs. The cluster must be ready before and after. */
@@ -62,8 +55,6 @@ final class PinnedTraffic {
         consumer.getTermination().getNow(null);
       }
       client.unsubscribe(SUBSCRIPTION);
-    } finally {
-      traffic.clients.forEach(PinnedClient::close);
     }
     traffic.publishHeldWrites();
   }
@@ -87,7 +78,7 @@ final class PinnedTraffic {
 
   private void sendReads(SplittableRandom random) throws InterruptedException {
     while (!isStopped) {
-      connectToNewNodes();
+
       for (PinnedClient client : clients) {
         client.startLookup(random.nextInt(graph.getFactCount()));
         if (random.nextInt(4) == 0) {
@@ -104,7 +95,7 @@ final class PinnedTraffic {
     int index = random.nextInt(prices.count());
     while (!isStopped) {
       // A failed write is followed by one to the same record, after which it may no longer apply.
-      if (client.writeEvidence(prices.firstId() + index) == WriteOutcome.APPLIED) {
+      if (client.startWrite(prices.firstId() + index).join() == WriteOutcome.APPLIED) {
         for (PinnedClient reader : clients) {
           reader.startLookup(firstCost + index);
           reader.startEvidenceRead(prices.firstId() + index);

@@ -10,6 +10,7 @@ import dev.factd.bench.workload.WorkloadParser;
 import dev.factd.checker.Oracle;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,17 @@ class GraphTest {
 
     assertThat(graph.getFactKey(quotes.firstId() + index)).isEqualTo("quote/{7}/" + index);
     assertThat(graph.parseId("quote/{7}/" + index)).isEqualTo(quotes.firstId() + index);
+  }
+
+  @Test
+  void sampledChainLeadsFromARecordToTheLastFamily() {
+    Graph graph = new Graph(smoke);
+    int rate = graph.parseId("fx_rate/3");
+
+    List<Integer> chain = new DependentSample(graph).listChain(rate);
+
+    assertThat(chain).allMatch(new Dependents(graph, id -> id == rate, _ -> 0)::contains);
+    assertThat(graph.getFactKey(chain.getLast())).startsWith("quote/");
   }
 
   @Test

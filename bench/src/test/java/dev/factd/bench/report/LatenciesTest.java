@@ -2,7 +2,7 @@ package dev.factd.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.sample.LookupSample;
 import org.junit.jupiter.api.Test;
 

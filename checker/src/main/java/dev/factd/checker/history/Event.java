@@ -62,6 +62,8 @@ public sealed interface Event {
     WORKER_PAUSE,
     /** The node was stopped by SIGSTOP. */
     NODE_PAUSE,
+    /** Requests to the node were delayed, but it may have run. */
+    NODE_SLOW,
     /** The node was not running. */
     NODE_DOWN,
     /** The node was down, and returned with an old, empty or damaged disk. */

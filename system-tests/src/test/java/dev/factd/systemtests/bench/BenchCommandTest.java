@@ -68,6 +68,7 @@ class BenchCommandTest {
         .containsExactlyInAnyOrder(
             "partition", "pause_node", "partition", "rollback_node", "wipe_node");
     assertThat(report.get("skipped_event_count").asInt()).isZero();
+    assertThat(report.get("no_quorum_lookup_count").asInt()).isPositive();
   }
 
   @Test

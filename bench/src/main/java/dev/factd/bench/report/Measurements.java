@@ -1,4 +1,4 @@
-package dev.factd.bench.run;
+package dev.factd.bench.report;
 
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event;

@@ -1,4 +1,4 @@
-package dev.factd.bench;
+package dev.factd.bench.client;
 
 import dev.factd.client.ClientOptions;
 import java.io.IOException;

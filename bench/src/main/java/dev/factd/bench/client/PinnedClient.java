@@ -1,6 +1,5 @@
-package dev.factd.bench.verify;
+package dev.factd.bench.client;
 
-import dev.factd.bench.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
@@ -8,19 +7,12 @@ import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.checker.history.HistoryWriter;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
-import dev.factd.client.RetryableException;
-import dev.factd.client.UnknownOutcomeException;
-import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Revisions;
-import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
-/**
- * A client of one node, which records its requests in the history. Thread-safe, except that one
- * thread owns {@link #writeEvidence}.
- */
-final class PinnedClient implements AutoCloseable {
+/** A client of one node, which records its requests in the history. Thread-safe. */
+public final class PinnedClient implements AutoCloseable {
   /** Longer than a pause, so that a resumed node answers requests from before and during it. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -30,16 +22,15 @@ final class PinnedClient implements AutoCloseable {
   private final FactdClient client;
   private long lastSequence;
 
-  PinnedClient(LocalNode node, Graph graph, HistoryWriter history) {
+  /** {@code options} has the node's endpoint, and no other. */
+  public PinnedClient(int nodeId, ClientOptions options, Graph graph, HistoryWriter history) {
+    this.nodeId = nodeId;
     this.graph = graph;
     this.history = history;
-    nodeId = node.getId();
-    client =
-        FactdClient.connect(
-            ClientOptions.of(List.of(node.getEndpoint())).withPinned(true).withTimeout(TIMEOUT));
+    client = FactdClient.connect(options.withPinned(true).withTimeout(TIMEOUT));
   }
 
-  void startLookup(int fact) {
+  public void startLookup(int fact) {
     Family family = graph.getFunction(fact).getFamily();
     long startNanos = System.nanoTime();
     var _ =
@@ -52,7 +43,7 @@ final class PinnedClient implements AutoCloseable {
             .thenAccept(history::append);
   }
 
-  void startEvidenceRead(int evidence) {
+  public void startEvidenceRead(int evidence) {
     Family family = graph.getEvidenceFamily(evidence);
     long startNanos = System.nanoTime();
     var _ =
@@ -70,38 +61,34 @@ final class PinnedClient implements AutoCloseable {
   }
 
   /** Gives the record a value that no other write has. */
-  WriteOutcome writeEvidence(int evidence) {
+  public synchronized CompletableFuture<WriteOutcome> startWrite(int evidence) {
     // The run's own writer is client 0, and its generations are below 2^32.
     int clientId = nodeId + 1;
     long sequence = ++lastSequence;
     long digest = graph.computeEvidenceDigest(evidence, (long) clientId << 32 | sequence);
     Family family = graph.getEvidenceFamily(evidence);
     long sendNanos = System.nanoTime();
-    WriteOutcome outcome = WriteOutcome.UNKNOWN;
-    long revision = 0;
-    try {
-      WriteResponse response = client.put(family.getKey(evidence), family.encodeValue(digest));
-      if (response.getOutcome() == dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED) {
-        outcome = WriteOutcome.APPLIED;
-        revision = Revisions.getEntryRevision(response);
-      }
-    } catch (RetryableException _) {
-      outcome = WriteOutcome.REFUSED;
-    } catch (UnknownOutcomeException _) {
-      outcome = WriteOutcome.UNKNOWN;
-    }
-    history.append(
-        new Event.Write(
-            evidence,
-            digest,
-            clientId,
-            sequence,
-            nodeId,
-            sendNanos,
-            System.nanoTime(),
-            outcome,
-            revision));
-    return outcome;
+    return client
+        .async()
+        .put(family.getKey(evidence), family.encodeValue(digest))
+        .handle(
+            (response, failure) -> {
+              WriteOutcome outcome = Clients.classifyOutcome(response, failure);
+              long revision =
+                  outcome == WriteOutcome.APPLIED ? Revisions.getEntryRevision(response) : 0;
+              history.append(
+                  new Event.Write(
+                      evidence,
+                      digest,
+                      clientId,
+                      sequence,
+                      nodeId,
+                      sendNanos,
+                      System.nanoTime(),
+                      outcome,
+                      revision));
+              return outcome;
+            });
   }
 
   @Override

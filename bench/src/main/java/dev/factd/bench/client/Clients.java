@@ -1,14 +1,23 @@
-package dev.factd.bench;
+package dev.factd.bench.client;
 
+import com.google.common.base.Throwables;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.checker.history.Event;
+import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
+import dev.factd.client.FactdException;
+import dev.factd.client.PermanentException;
+import dev.factd.client.RetryableException;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -111,5 +120,20 @@ public final class Clients {
       case FACT_STATUS_NOT_FOUND -> Event.Status.NOT_FOUND;
       case FACT_STATUS_REFUSED, UNRECOGNIZED -> Event.Status.REFUSED;
     };
+  }
+
+  public static WriteOutcome classifyOutcome(WriteResponse response, @Nullable Throwable failure) {
+    if (failure == null) {
+      return response.getOutcome() == dev.factd.protocol.WriteOutcome.WRITE_OUTCOME_APPLIED
+          ? WriteOutcome.APPLIED
+          : WriteOutcome.UNKNOWN;
+    }
+
+    boolean isRefused =
+        Throwables.getCausalChain(failure).stream()
+            .filter(cause -> cause instanceof FactdException)
+            .limit(1)
+            .anyMatch(e -> e instanceof RetryableException || e instanceof PermanentException);
+    return isRefused ? WriteOutcome.REFUSED : WriteOutcome.UNKNOWN;
   }
 }
