@@ -80,7 +80,9 @@ final class FenceValidator implements Validator {
     List<Fault> nodePauses = new ArrayList<>(faults.getFaults(FaultKind.NODE_PAUSE));
     nodePauses.addAll(faults.getFaults(FaultKind.NODE_SLOW));
     for (Fault nodePause : nodePauses) {
-      if ((lease.node() == Event.ANY_NODE || lease.node() == nodePause.target())
+      if ((lease.node() == Event.ANY_NODE
+              || nodePause.target() == Event.ANY_NODE
+              || lease.node() == nodePause.target())
           && Times.isBefore(nodePause.startNanos(), renewalNanos)) {
         latestNanos = Math.max(latestNanos, nodePause.endNanos() + HEARTBEAT_DELAY_NANOS);
       }

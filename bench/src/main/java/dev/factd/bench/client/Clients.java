@@ -62,7 +62,7 @@ public final class Clients {
     long digest = status == Event.Status.VALID ? family.decodeDigest(result.getValue()) : 0;
     return new Event.Lookup(
         fact,
-        node,
+        result.hasNodeId() ? result.getNodeId() : node,
         startNanos,
         endNanos,
         status,

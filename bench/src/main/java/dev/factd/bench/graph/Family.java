@@ -2,6 +2,7 @@ package dev.factd.bench.graph;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The keys {@code name/0} to {@code name/(count - 1)}, with consecutive ids from firstId. With a
@@ -11,6 +12,10 @@ public record Family(
     String name, boolean isFact, int firstId, int count, int valueBytes, int tagCount) {
   public int getEndId() {
     return firstId + count;
+  }
+
+  public List<Integer> listIds() {
+    return IntStream.range(firstId, getEndId()).boxed().toList();
   }
 
   public String getKey(int id) {

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.CheckResult;
+import dev.factd.checker.Violation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,18 @@ public record Report(ObjectNode json) {
         .put("missing_count", check.missingNoticeCount())
         .put("duplicate_count", check.duplicateNoticeCount());
     return new Report(json);
+  }
+
+  /** Adds a violation that was found outside the history. */
+  public void addViolation(Violation violation) {
+    ObjectNode counts = json.withObjectProperty("violation_counts");
+    counts.put(violation.rule().name(), counts.path(violation.rule().name()).asLong() + 1);
+    json.put("violation_count", json.path("violation_count").asLong() + 1);
+    json.withArrayProperty("violations").add(violation.toString());
+  }
+
+  public void addTimeout(String description) {
+    json.put("converged", false).withArrayProperty("timeouts").add(description);
   }
 
   public boolean isSuccessful() {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** The closed-loop phases of {@code --peak}. Runs on the run's thread. */
 final class PeakPhases {
@@ -82,7 +81,7 @@ final class PeakPhases {
 
   /** Each round changes every record of the family, and ends when subscribers have caught up. */
   private void measureCommits(Family family) throws Exception {
-    List<Integer> records = IntStream.range(family.firstId(), family.getEndId()).boxed().toList();
+    List<Integer> records = family.listIds();
     int batchSize = Math.clamp(MAX_WRITE_BYTES / (family.valueBytes() + 1), 1, MAX_WRITE_KEYS);
     EvidenceWriter writer = run.getWriter();
     run.printProgress("peak commits: changing all of %s", family.name());

@@ -1,13 +1,14 @@
 package dev.factd.bench.verify;
 
 import dev.factd.bench.control.Role;
-import dev.factd.bench.graph.Family;
 import dev.factd.bench.run.FaultDuration;
 import dev.factd.bench.run.Faults;
+import dev.factd.bench.run.GrayFaults;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.run.RunAction;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event.NodeFault;
+import dev.factd.bench.workload.Event.Slowdown;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.FaultKind;
 import dev.factd.launcher.LocalNode;
@@ -17,10 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /** Injects one fault, ends it, and waits until its nodes have caught up. Owned by one thread. */
 final class FaultInjector {
@@ -53,19 +55,21 @@ final class FaultInjector {
   boolean injectFault(LocalNode node) throws Exception {
     int nodeId = node.getId();
     switch (type) {
-      case KILL_NODE ->
-          faults.injectNodeFault(NodeFault.Kind.KILL_NODE, nodeId, FaultDuration.of(duration));
-      case PAUSE_NODE ->
-          faults.injectNodeFault(NodeFault.Kind.PAUSE_NODE, nodeId, FaultDuration.of(duration));
+      case KILL_NODE, PAUSE_NODE -> injectTolerableFault(node, FaultDuration.of(duration));
       case WIPE_NODE ->
           faults.injectNodeFault(NodeFault.Kind.WIPE_NODE, nodeId, FaultDuration.of(duration));
       case ROLLBACK_NODE ->
           faults.injectNodeFault(NodeFault.Kind.ROLLBACK_NODE, nodeId, FaultDuration.of(duration));
-      case PARTITION ->
-          faults.partitionNodes(List.of(nodeId), false, FaultDuration.of(duration.plusSeconds(1)));
-      case ONE_WAY_PARTITION ->
-          faults.partitionNodes(List.of(nodeId), true, FaultDuration.of(duration.plusSeconds(1)));
+      case PARTITION, ONE_WAY_PARTITION, CUT_LINK, ISOLATE_WORKERS, SLOW_NODE, BREAK_WORKERS ->
+          injectTolerableFault(node, FaultDuration.of(duration.plusSeconds(1)));
       case SLOW_NETWORK -> delayMessages(node);
+      case SLOW_ROOT_LEADER -> delayMessages(run.getCluster().findRootLeader().orElse(node));
+      case DEPOSED_SHARD_LEADER -> {
+        return deposeShardLeader(node);
+      }
+      case OVERLOAD -> overloadCluster();
+      case FORCE_MEMBERS, TRUST_DISK ->
+          throw new IllegalArgumentException(type + " needs a cluster of its own");
       case SHARD_IN_MINORITY -> isolateShard();
       case KILL_CLUSTER -> killCluster();
       case EMPTY_DISK_WITHOUT_MAJORITY, OLD_DISK_WITHOUT_MAJORITY -> loseDiskWithoutMajority();
@@ -93,6 +97,40 @@ final class FaultInjector {
       case REMOVE_NODE -> removeNode(node);
     }
     return true;
+  }
+
+  /** Requires a type in {@link LastingFaults#TYPES}. */
+  void injectTolerableFault(LocalNode node, FaultDuration length)
+      throws IOException, InterruptedException {
+    int nodeId = node.getId();
+    GrayFaults grayFaults = faults.getGrayFaults();
+    switch (type) {
+      case KILL_NODE -> faults.injectNodeFault(NodeFault.Kind.KILL_NODE, nodeId, length);
+      case PAUSE_NODE -> faults.injectNodeFault(NodeFault.Kind.PAUSE_NODE, nodeId, length);
+      case PARTITION -> faults.partitionNodes(List.of(nodeId), false, length);
+      case ONE_WAY_PARTITION -> faults.partitionNodes(List.of(nodeId), true, length);
+      case CUT_LINK -> grayFaults.cutLink(List.of(nodeId, drawOtherMember(node).getId()), length);
+      case ISOLATE_WORKERS -> grayFaults.isolateWorkers(node, length);
+      case SLOW_NODE -> grayFaults.slowNode(node, drawSlowdown(), length);
+      case BREAK_WORKERS ->
+          grayFaults.breakWorker(
+              random.nextInt(run.getWorkload().workers().processCount()), length);
+      default -> throw new IllegalArgumentException(type + " is not a tolerable fault");
+    }
+  }
+
+  private LocalNode drawOtherMember(LocalNode node) {
+    List<LocalNode> others = new ArrayList<>(run.getCluster().getMemberNodes());
+    others.remove(node);
+    return others.get(random.nextInt(others.size()));
+  }
+
+  private Slowdown drawSlowdown() {
+    return switch (random.nextInt(3)) {
+      case 0 -> new Slowdown(random.nextInt(20, 150), 0, 1);
+      case 1 -> new Slowdown(0, random.nextInt(100, 600), 1);
+      default -> new Slowdown(0, 0, random.nextInt(2, 6) / 10.0);
+    };
   }
 
   /** Returns the replicas of each shard that has no majority of root voters among them. */
@@ -133,9 +171,57 @@ final class FaultInjector {
   private void delayMessages(LocalNode node) throws IOException, InterruptedException {
     int delayMillis = random.nextInt(5, 300);
     run.printProgress("%s %d by %d ms", type, node.getId(), delayMillis);
+    long startNanos = System.nanoTime();
     node.setDelayMillis(delayMillis);
     Thread.sleep(duration);
     node.setDelayMillis(run.getOptions().peerDelayMillis);
+    recordRejoin(List.of(node), startNanos);
+  }
+
+  /** After the load has ended, every fact must be repaired. */
+  private void overloadCluster() throws Exception {
+    run.printProgress("%s %s", type, FaultDuration.of(duration));
+    long startNanos = System.nanoTime();
+    Overload.sendRequests(run, duration, random);
+    faults.recordFault(FaultKind.NODE_SLOW, Event.ANY_NODE, startNanos);
+    new RepairWait(run, "after " + type).waitUntilEnd();
+    recordRejoin(run.getCluster().getMemberNodes(), startNanos);
+  }
+
+  /**
+   * Pauses the leader of a shard until it is replaced, and resumes it without its links to the
+   * other replicas, so that it cannot learn of its successor. It may still reach most root voters.
+   */
+  private boolean deposeShardLeader(LocalNode node) throws Exception {
+    List<Integer> voters = run.getTopology().getRootVotersList();
+    Optional<List<Integer>> followerIds =
+        node.fetchStatus().stream()
+            .flatMap(status -> status.getTopology().getShardsList().stream())
+            .filter(shard -> shard.hasLeader() && shard.getLeader() == node.getId())
+            .map(
+                shard -> shard.getReplicasList().stream().filter(id -> id != node.getId()).toList())
+            .min(Comparator.comparingLong(ids -> ids.stream().filter(voters::contains).count()));
+    if (followerIds.isEmpty()) {
+      return false;
+    }
+    List<Future<?>> cuts = new ArrayList<>();
+    for (int followerId : followerIds.get()) {
+      cuts.add(
+          run.startThread(
+              "verify-link",
+              _ ->
+                  faults
+                      .getGrayFaults()
+                      .cutLink(
+                          List.of(node.getId(), followerId),
+                          FaultDuration.of(duration.plusSeconds(4)))));
+    }
+    faults.injectNodeFault(
+        NodeFault.Kind.PAUSE_NODE, node.getId(), FaultDuration.of(duration.plusSeconds(2)));
+    for (Future<?> cut : cuts) {
+      cut.get();
+    }
+    return true;
   }
 
   private boolean fillDisk(LocalNode node) throws IOException, InterruptedException {
@@ -237,8 +323,7 @@ final class FaultInjector {
   /** Keeps a subscriber away, and causes storms until its backlog stops the repairs of a shard. */
   private boolean fillOutbox() throws IOException, InterruptedException {
     run.printProgress("%s", type);
-    Family rates = run.getGraph().getFamily(VerifyWorkload.RATE);
-    List<Integer> records = IntStream.range(rates.firstId(), rates.getEndId()).boxed().toList();
+    List<Integer> records = run.getGraph().getFamily(VerifyWorkload.RATE).listIds();
     run.getParticipants().killProcess(Role.SUBSCRIBER, VerifyWorkload.ABSENT_SUBSCRIBER);
     boolean isBlocked = false;
     while (!isBlocked && System.nanoTime() < run.getWindow().endNanos()) {
@@ -272,6 +357,10 @@ final class FaultInjector {
 
   private void waitForRejoin(List<LocalNode> nodes, long startNanos) throws InterruptedException {
     nodes.forEach(node -> faults.forbidExit(node.getId()));
+    recordRejoin(nodes, startNanos);
+  }
+
+  private void recordRejoin(List<LocalNode> nodes, long startNanos) throws InterruptedException {
     faults.recordRejoin(
         type.toString(), listIds(nodes), new Interval(startNanos, System.nanoTime()));
   }

@@ -30,13 +30,14 @@ final class FaultScheduler {
   private static final int MAX_NODE_FAULT_COUNT = 2;
 
   // On a slow machine, saving the data directories can outlast the window. At most three fault
-  // types leave every node running and connected, so four draws include a node fault.
+  // types affect no node, so four draws include a node fault.
   private static final int MIN_DRAW_COUNT = 4;
   private static final long MAX_GAP_MILLIS = 4_000;
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<FaultType> types;
   private final Multiset<FaultType> injectedFaults = ConcurrentHashMultiset.create();
+  private final List<FaultType> lastingFaults = new CopyOnWriteArrayList<>();
   private final Semaphore nodePermits = new Semaphore(MAX_NODE_FAULT_COUNT);
   private final Semaphore diskPermit = new Semaphore(1);
   private final Semaphore subscriberPermit = new Semaphore(1);
@@ -47,7 +48,11 @@ final class FaultScheduler {
   private final Set<LocalNode> faultyNodes = ConcurrentHashMap.newKeySet();
 
   FaultScheduler(List<FaultType> types) {
-    this.types = types;
+    this.types = types.stream().filter(type -> type.scope != Scope.RECOVERY).toList();
+  }
+
+  List<FaultType> getLastingFaults() {
+    return lastingFaults;
   }
 
   /** The faults that have ended and whose preconditions held. */
@@ -61,7 +66,7 @@ final class FaultScheduler {
     SplittableRandom random = new SplittableRandom(run.getGraph().deriveSeed("faults"));
     List<FaultType> remainingTypes = new ArrayList<>();
     List<Future<?>> threads = new ArrayList<>();
-    for (int drawCount = 0; ; drawCount++) {
+    for (int drawCount = 0; !types.isEmpty(); drawCount++) {
       if (remainingTypes.isEmpty()) {
         remainingTypes.addAll(types);
         Collections.shuffle(remainingTypes, random);
@@ -85,7 +90,13 @@ final class FaultScheduler {
     for (Future<?> thread : threads) {
       thread.get();
     }
-    runAndRecordTimeout(run, _ -> run.getCluster().waitUntilReady(READY_TIMEOUT));
+    runAndRecordTimeout(
+        run,
+        _ -> {
+          run.getCluster().waitUntilReady(READY_TIMEOUT);
+          lastingFaults.addAll(LastingFaults.injectFaults(run, types));
+          requireRejoins(run);
+        });
   }
 
   /** No fault starts after a timeout. An exception would end the run before its check. */
@@ -117,7 +128,7 @@ final class FaultScheduler {
       case NODE -> List.of(nodePermits);
       case DISK -> List.of(diskPermit, nodePermits);
       case MEMBERSHIP -> List.of(membershipPermit, nodePermits);
-      case CLUSTER -> Collections.nCopies(MAX_NODE_FAULT_COUNT, nodePermits);
+      case CLUSTER, RECOVERY -> Collections.nCopies(MAX_NODE_FAULT_COUNT, nodePermits);
       case SUBSCRIBER -> List.of(subscriberPermit);
     };
   }

@@ -2,13 +2,17 @@ package dev.factd.bench.verify;
 
 import java.util.Locale;
 
-/** The faults that {@link FaultScheduler} draws. Worker faults are events of the workload. */
+/** The faults of a run. Pauses and kills of workers are events of the workload. */
 enum FaultType {
   KILL_NODE(Scope.NODE),
   PAUSE_NODE(Scope.NODE),
   PARTITION(Scope.NODE),
   ONE_WAY_PARTITION(Scope.NODE),
   SLOW_NETWORK(Scope.NODE),
+  CUT_LINK(Scope.NODE),
+  ISOLATE_WORKERS(Scope.NODE),
+  SLOW_NODE(Scope.NODE),
+  BREAK_WORKERS(Scope.NODE),
   FULL_DISK(Scope.NODE),
   WIPE_NODE(Scope.DISK),
   ROLLBACK_NODE(Scope.DISK),
@@ -20,9 +24,14 @@ enum FaultType {
   SHARD_IN_MINORITY(Scope.CLUSTER),
   EMPTY_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
   OLD_DISK_WITHOUT_MAJORITY(Scope.CLUSTER),
+  SLOW_ROOT_LEADER(Scope.CLUSTER),
+  DEPOSED_SHARD_LEADER(Scope.CLUSTER),
+  OVERLOAD(Scope.CLUSTER),
   FULL_OUTBOX(Scope.SUBSCRIBER),
   ADD_NODE(Scope.MEMBERSHIP),
-  REMOVE_NODE(Scope.MEMBERSHIP);
+  REMOVE_NODE(Scope.MEMBERSHIP),
+  FORCE_MEMBERS(Scope.RECOVERY),
+  TRUST_DISK(Scope.RECOVERY);
 
   /** What a fault needs for itself until its nodes have caught up. */
   enum Scope {
@@ -33,7 +42,9 @@ enum FaultType {
     MEMBERSHIP,
     /** Every node. */
     CLUSTER,
-    SUBSCRIBER
+    SUBSCRIBER,
+    /** A cluster of its own, because the procedure loses acknowledged writes. */
+    RECOVERY
   }
 
   final Scope scope;

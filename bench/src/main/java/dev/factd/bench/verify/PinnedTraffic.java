@@ -6,6 +6,7 @@ import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.run.Run;
 import dev.factd.bench.run.RunAction;
+import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
@@ -16,7 +17,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /**
  * Sends lookups, reads and writes to every node, whatever its state, and asks every node again
@@ -116,6 +116,9 @@ final class PinnedTraffic {
   }
 
   private void rereadFact(Notice notice) {
+    if (notice.getKey().startsWith(Workload.TRANSIENT_KEY_PREFIX)) {
+      return;
+    }
     int fact = graph.parseId(notice.getKey());
     run.getHistory().append(Clients.toHistoryNotice(notice, fact, SUBSCRIBER, System.nanoTime()));
     clients.forEach(client -> client.startLookup(fact));
@@ -123,7 +126,7 @@ final class PinnedTraffic {
 
   /** The run waits for convergence at its own writer's last revision, which must follow these. */
   private void publishHeldWrites() {
-    List<Integer> records = IntStream.range(prices.firstId(), prices.getEndId()).boxed().toList();
+    List<Integer> records = prices.listIds();
     if (!run.getWriter().changeRecords(records, System.nanoTime()).join().isApplied()) {
       throw new IllegalStateException("A write failed although every node was ready");
     }

@@ -1,21 +1,36 @@
 package dev.factd.bench.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
 import dev.factd.bench.run.RunAction;
+import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event;
 import dev.factd.bench.workload.Workload;
+import dev.factd.checker.Violation;
+import dev.factd.client.FactdException;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -81,7 +96,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--rejoin-timeout",
       paramLabel = "SECONDS",
-      description = "How long a node may take to become ready after a fault. Default: 180.")
+      description =
+          "How long a rejoin, or a storm's repair during a fault, may take. Default: 180.")
   private double rejoinTimeoutSeconds = BenchOptions.DEFAULT_REJOIN_TIMEOUT_SECONDS;
 
   @Option(
@@ -109,8 +125,11 @@ public final class VerifyCommand implements Callable<Integer> {
       options.workDirectory = workDirectory;
     }
     FaultScheduler scheduler = new FaultScheduler(faultTypes);
+    Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+    LeaseProbe leaseProbe = new LeaseProbe(violations::add);
     List<RunAction> actions =
         List.of(
+            leaseProbe::sendCommits,
             run -> PinnedTraffic.sendDuring(run, scheduler::injectFaults),
             run -> new LeadershipRecorder(run).recordLeaderships());
     PrintWriter output = commandLine.getOut();
@@ -122,7 +141,18 @@ public final class VerifyCommand implements Callable<Integer> {
       output.flush();
       return 1;
     }
-    putFaultCounts(report.json(), workload, scheduler.getInjectedFaults());
+    violations.forEach(report::addViolation);
+    report.json().put("rejected_probe_commit_count", leaseProbe.getRejectionCount());
+    ArrayNode lastingFaults = report.json().putArray("lasting_faults");
+    scheduler.getLastingFaults().forEach(type -> lastingFaults.add(type.toString()));
+    Multiset<FaultType> injectedFaults = HashMultiset.create(scheduler.getInjectedFaults());
+    for (FaultType type : faultTypes) {
+      if (type.scope == FaultType.Scope.RECOVERY && report.isSuccessful()) {
+        checkRecovery(type, options.workDirectory, report);
+        injectedFaults.add(type);
+      }
+    }
+    putFaultCounts(report.json(), workload, injectedFaults);
     for (JsonNode timeout : report.json().path("timeouts")) {
       output.printf(Locale.ROOT, "Seed %d failed: %s%n", seed, timeout.asText());
     }
@@ -134,6 +164,30 @@ public final class VerifyCommand implements Callable<Integer> {
       report.writeFiles(reportFile);
     }
     return report.isSuccessful() ? 0 : 1;
+  }
+
+  private void checkRecovery(FaultType procedure, Path parentDirectory, Report report)
+      throws IOException, InterruptedException {
+    PrintWriter progress = specification.commandLine().getErr();
+    progress.println("checking " + procedure + " on a new cluster");
+    Path directory = Files.createTempDirectory(parentDirectory, "factd-" + procedure + "-");
+    Set<Violation> violations = new LinkedHashSet<>();
+    try {
+      RecoveryCheck.runProcedure(
+          procedure,
+          seed,
+          directory,
+          Duration.ofNanos(Sleeps.toNanos(rejoinTimeoutSeconds)),
+          violations::add);
+    } catch (TimeoutException | FactdException | IOException e) {
+      report.addTimeout(procedure + " did not finish: " + e.getMessage());
+    }
+    violations.forEach(report::addViolation);
+    if (report.isSuccessful()) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } else {
+      progress.println("The logs and data remain in " + directory);
+    }
   }
 
   private Workload.Cluster validateCluster() {

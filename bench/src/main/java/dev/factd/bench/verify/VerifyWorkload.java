@@ -38,7 +38,7 @@ final class VerifyWorkload {
   /** The workload's events stop the other subscriber. */
   static final int ABSENT_SUBSCRIBER = 1;
 
-  private static final String QUOTE = "quote";
+  static final String QUOTE = "quote";
   private static final int RATE_COUNT = 4;
   private static final int WORKER_PROCESS_COUNT = 2;
   private static final int LEASE_MILLIS = 2_000;

@@ -12,12 +12,15 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyTest {
   private final StringWriter output = new StringWriter();
 
+  @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void keepsEveryPromiseUnderRandomFaults(
@@ -39,6 +42,10 @@ class VerifyTest {
     assertThat(report.get("checked_operation_count")).isEqualTo(report.get("operation_count"));
     assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
     assertThat(report.get("faults")).isNotEmpty();
+    assertThat(report.get("rejected_probe_commit_count").asInt()).isPositive();
+    assertThat(report.get("lasting_faults")).hasSize(3);
+    assertThat(report.at("/fault_counts/force_members").asInt()).isOne();
+    assertThat(report.at("/fault_counts/trust_disk").asInt()).isOne();
   }
 
   @Test
