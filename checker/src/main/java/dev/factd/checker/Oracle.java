@@ -27,6 +27,11 @@ public interface Oracle {
   /** Returns the digest that a {@link dev.factd.checker.history.Event.Load} gives the record. */
   long computeInitialDigest(int evidence);
 
+  /** Returns false for an id that models another cause, and of which every write is a version. */
+  default boolean isRecord(int evidence) {
+    return true;
+  }
+
   String getFactKey(int fact);
 
   String getEvidenceKey(int evidence);

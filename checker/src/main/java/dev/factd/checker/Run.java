@@ -70,7 +70,9 @@ final class Run {
     timelines = new EvidenceTimeline[oracle.getEvidenceCount()];
     Arrays.stream(irregularRecords)
         .parallel()
-        .forEach(evidence -> timelines[evidence] = createBuilder(evidence).build());
+        .forEach(
+            evidence ->
+                timelines[evidence] = createBuilder(evidence).build(oracle.isRecord(evidence)));
     firstSendNanos =
         LongStream.concat(
                 Arrays.stream(irregularRecords)

@@ -88,8 +88,11 @@ final class TimelineBuilder {
     return observedWrites.contains(write);
   }
 
-  EvidenceTimeline build() {
+  EvidenceTimeline build(boolean isRecord) {
     removeOvertakenWrites();
+    if (isRecord) {
+      removeUnchangedWrites();
+    }
     Map<Long, List<Alternative>> alternatives = findAlternatives();
     Map<Long, Long> firstSendTimes = new HashMap<>();
     for (Write write : writes) {
@@ -133,6 +136,23 @@ final class TimelineBuilder {
         candidates.remove(write);
         candidatesByRevision.remove(revision, List.of());
       }
+    }
+  }
+
+  /** A write that repeats the record's value makes no version. */
+  private void removeUnchangedWrites() {
+    Set<Long> uncertainRevisions = findAlternatives().keySet();
+    Map.Entry<Long, List<Write>> previous = null;
+    for (Map.Entry<Long, List<Write>> entry : new TreeMap<>(candidatesByRevision).entrySet()) {
+      Write write = entry.getValue().getFirst();
+      if (previous != null
+          && entry.getValue().size() == 1
+          && write.digest() == previous.getValue().getFirst().digest()
+          // An observed version proves that an unseen write had changed the value.
+          && !(isObserved(write) && uncertainRevisions.contains(previous.getKey()))) {
+        candidatesByRevision.remove(entry.getKey());
+      }
+      previous = entry;
     }
   }
 

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,15 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAnyPackage("dev.factd..")
                 .and(DescribedPredicate.not(resideInAnyPackage(toPackagePatterns(allowedModules)))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void benchmarkPackagesHaveNoCycle() {
+    SlicesRuleDefinition.slices()
+        .matching("dev.factd.bench.(*)..")
+        .should()
+        .beFreeOfCycles()
         .check(CLASSES);
   }
 

@@ -218,6 +218,11 @@ public final class Graph implements Oracle {
   }
 
   @Override
+  public boolean isRecord(int evidence) {
+    return evidence < recordCount || evidence == getProbeId();
+  }
+
+  @Override
   public String getFactKey(int fact) {
     return getFunction(fact).getFamily().getKey(fact);
   }
@@ -229,7 +234,7 @@ public final class Graph implements Oracle {
       return (evidence == getDefinitionId(fact) ? "definition " : "invalidation ")
           + getFactKey(fact);
     }
-    return evidence < recordCount || evidence == getProbeId()
+    return isRecord(evidence)
         ? getEvidenceFamily(evidence).getKey(evidence)
         : "function " + factFamilies[evidence - recordCount].name();
   }

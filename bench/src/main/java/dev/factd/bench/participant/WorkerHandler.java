@@ -1,7 +1,7 @@
 package dev.factd.bench.participant;
 
 import com.google.protobuf.ByteString;
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.control.Message;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Graph;

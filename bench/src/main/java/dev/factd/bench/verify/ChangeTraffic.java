@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -28,9 +28,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Deletes and puts evidence, and invalidates, redefines, deletes and creates facts. A chain is one
- * discount record with the facts of its index. One thread owns each chain, and reads it on every
- * node before and after each change.
+ * Deletes, puts and repeats evidence, and invalidates, redefines, deletes and creates facts. A
+ * chain is one discount record with the facts of its index. One thread owns each chain, and reads
+ * it on every node before and after each change.
  */
 final class ChangeTraffic {
   private static final int THREAD_COUNT = 8;
@@ -45,7 +45,7 @@ final class ChangeTraffic {
   private final BooleanSupplier isStopped;
   private final Family discounts;
   private final List<Family> factFamilies;
-  private final Set<Integer> deletedRecords = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> digestsByRecord = new ConcurrentHashMap<>();
   private final AtomicLong lastGeneration = new AtomicLong();
 
   ChangeTraffic(Run run, Collection<PinnedClient> readers, BooleanSupplier isStopped) {
@@ -84,10 +84,11 @@ final class ChangeTraffic {
       int chain = firstChain + random.nextInt(CHAIN_COUNT / THREAD_COUNT);
       int fact = factFamilies.get(random.nextInt(factFamilies.size())).firstId() + chain;
       readChain(chain);
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(5)) {
         case 0 -> deleteOrPutRecord(discounts.firstId() + chain);
         case 1 -> invalidateFact(fact);
         case 2 -> redefineFact(fact);
+        case 3 -> repeatRecord(discounts.firstId() + chain);
         default -> deleteAndCreateFact(client, chain, fact, random);
       }
       readChain(chain);
@@ -101,15 +102,33 @@ final class ChangeTraffic {
   }
 
   private void deleteOrPutRecord(int evidence) {
-    String key = discounts.getKey(evidence);
-    if (deletedRecords.add(evidence)) {
-      applyChange(Change.newBuilder().setDeleteEvidence(key), evidence, Event.DELETED_DIGEST);
+    if (getDigest(evidence) == Event.DELETED_DIGEST) {
+      putRecord(evidence, graph.computeEvidenceDigest(evidence, lastGeneration.incrementAndGet()));
     } else {
-      deletedRecords.remove(evidence);
-      long digest = graph.computeEvidenceDigest(evidence, lastGeneration.incrementAndGet());
-      Put.Builder put = Put.newBuilder().setKey(key).setValue(discounts.encodeValue(digest));
-      applyChange(Change.newBuilder().setPut(put), evidence, digest);
+      digestsByRecord.put(evidence, Event.DELETED_DIGEST);
+      applyChange(
+          Change.newBuilder().setDeleteEvidence(discounts.getKey(evidence)),
+          evidence,
+          Event.DELETED_DIGEST);
     }
+  }
+
+  /** Puts the record's current value, which must make nothing stale. */
+  private void repeatRecord(int evidence) {
+    if (getDigest(evidence) != Event.DELETED_DIGEST) {
+      putRecord(evidence, getDigest(evidence));
+    }
+  }
+
+  private void putRecord(int evidence, long digest) {
+    digestsByRecord.put(evidence, digest);
+    Put.Builder put =
+        Put.newBuilder().setKey(discounts.getKey(evidence)).setValue(discounts.encodeValue(digest));
+    applyChange(Change.newBuilder().setPut(put), evidence, digest);
+  }
+
+  private long getDigest(int evidence) {
+    return digestsByRecord.getOrDefault(evidence, graph.computeInitialDigest(evidence));
   }
 
   private void invalidateFact(int fact) {

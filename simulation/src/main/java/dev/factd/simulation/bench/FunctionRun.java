@@ -2,7 +2,7 @@ package dev.factd.simulation.bench;
 
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.sample.AttemptSample;

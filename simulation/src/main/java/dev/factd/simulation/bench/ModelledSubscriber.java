@@ -1,6 +1,6 @@
 package dev.factd.simulation.bench;
 
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.sample.NoticeSample;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Acknowledgement;

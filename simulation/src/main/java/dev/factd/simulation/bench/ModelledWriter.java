@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.graph.IndexSampler;
-import dev.factd.bench.run.Measurements;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event;
 import dev.factd.bench.workload.Workload;

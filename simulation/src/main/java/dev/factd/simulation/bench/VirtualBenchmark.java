@@ -10,7 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.factd.bench.Clients;
+import dev.factd.bench.client.Clients;
 import dev.factd.bench.graph.FactFunctionModel;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;

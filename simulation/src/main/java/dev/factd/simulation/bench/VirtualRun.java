@@ -2,7 +2,7 @@ package dev.factd.simulation.bench;
 
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.report.MeasuredRun;
-import dev.factd.bench.run.Measurements;
+import dev.factd.bench.report.Measurements;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.sample.NoticeSample;
