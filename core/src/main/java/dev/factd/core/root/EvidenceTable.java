@@ -122,6 +122,11 @@ public final class EvidenceTable {
     return recentChanges.get((int) (changeIndex % RECENT_CHANGE_COUNT));
   }
 
+  /** Replaces a row by one with the same version and value, which is no change. */
+  void putUnchanged(long hash, RootRecord record) {
+    rows.put(hash, record, record.encode(writer));
+  }
+
   void put(long hash, RootRecord record) {
     rows.put(hash, record, record.encode(writer));
     recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);

@@ -128,7 +128,7 @@ final class RootLeader {
     if (isStopped) {
       return;
     }
-    RootEntry.Builder entry = RootEntry.newBuilder();
+    RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
     long entryBytes = 0;
     while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
       List<LoggedWrite> writes = unsentGroups.remove();

@@ -8,32 +8,49 @@ import dev.factd.core.table.KeyHash;
 /**
  * A row of the evidence table.
  *
- * @param version the revision that last wrote the key
+ * @param version the revision that last made the key's dependents stale
  * @param valueVersion the revision that last changed {@code value} or {@code isDeleted}; 0 for a
  *     fact that was only invalidated
  * @param value an evidence value, a fact's encoded Definition, or a function's version as text
+ * @param writtenRevision the revision that last wrote the key; it exceeds {@code version} after an
+ *     unconditional put of the same value
  */
 public record RootRecord(
-    ByteString key, long version, long valueVersion, boolean isDeleted, ByteString value) {
+    ByteString key,
+    long version,
+    long valueVersion,
+    boolean isDeleted,
+    ByteString value,
+    long writtenRevision) {
+  public RootRecord(
+      ByteString key, long version, long valueVersion, boolean isDeleted, ByteString value) {
+    this(key, version, valueVersion, isDeleted, value, version);
+  }
 
   static RootRecord decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes, 0);
+    ByteString key = reader.readSlice();
+    long version = reader.readVarint();
     return new RootRecord(
-        reader.readSlice(),
-        reader.readVarint(),
+        key,
+        version,
         reader.readVarint(),
         reader.readVarint() != 0,
-        reader.readSlice());
+        reader.readSlice(),
+        reader.hasRemaining() ? reader.readVarint() : version);
   }
 
   byte[] encode(ByteWriter writer) {
-    return writer
+    writer
         .writeBytes(key)
         .writeVarint(version)
         .writeVarint(valueVersion)
         .writeVarint(isDeleted ? 1 : 0)
-        .writeBytes(value)
-        .takeBytes();
+        .writeBytes(value);
+    if (writtenRevision != version) {
+      writer.writeVarint(writtenRevision);
+    }
+    return writer.takeBytes();
   }
 
   /** Whether the row is dropped after a sweep. A fact's shard keeps what its row said. */

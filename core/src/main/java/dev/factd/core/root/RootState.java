@@ -15,8 +15,11 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies stable root entries, identically on every node. Runs on the node loop. */
 final class RootState {
+  /** See {@code RootEntry.format_version}. */
+  static final int FORMAT_VERSION = 2;
+
   /** The effects of one entry. {@code responses} is parallel to its writes. */
   record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
 
@@ -42,6 +48,9 @@ final class RootState {
   private final Long2ObjectLinkedOpenHashMap<StagedRow> stagedRows =
       new Long2ObjectLinkedOpenHashMap<>();
   private final BitSet overwrittenIndexes = new BitSet();
+  // The keys that a conditional write of the entry has changed. They cannot keep their versions.
+  private final LongOpenHashSet conditionalHashes = new LongOpenHashSet();
+  private boolean isFormatOne;
 
   RootState(EvidenceTable table) {
     this.table = table;
@@ -53,6 +62,7 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
+    isFormatOne = entry.getFormatVersion() == 0;
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
@@ -67,8 +77,18 @@ final class RootState {
               entry.getFollowsReservedIndex()));
     }
     overwrittenIndexes.clear();
-    LongArrayList changedHashes = new LongArrayList(stagedRows.keySet());
-    changedHashes.forEach(hash -> table.put(hash, stagedRows.get(hash).row()));
+    LongArrayList changedHashes = new LongArrayList(stagedRows.size());
+    for (Long2ObjectMap.Entry<StagedRow> staged : Long2ObjectMaps.fastIterable(stagedRows)) {
+      RootRecord row = staged.getValue().row();
+      if (row.version() == revision) {
+        table.put(staged.getLongKey(), row);
+        changedHashes.add(staged.getLongKey());
+      } else {
+        table.putUnchanged(staged.getLongKey(), row);
+      }
+    }
+    conditionalHashes.clear();
+    conditionalHashes.trim(64);
     stagedRows.clear();
     stagedRows.trim(64);
     if (isLayoutChange(entry)) {
@@ -88,7 +108,10 @@ final class RootState {
       return WriteHistory.buildResponse(
           response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
     }
-    long[] hashes = request.getChangesList().stream().mapToLong(Changes::getHash).toArray();
+    long[] hashes =
+        request.getChangesList().stream()
+            .mapToLong(isFormatOne ? Changes::getFormatOneHash : Changes::getHash)
+            .toArray();
     checkWrite(request, hashes, response);
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
       for (int index = 0; index < hashes.length; index++) {
@@ -99,19 +122,42 @@ final class RootState {
           overwrittenIndexes.set(writeIndex);
           continue;
         }
-        RootRecord next = applyChange(revision, request.getChanges(index), getRow(hash));
+        if (request.getConditionsCount() > 0) {
+          conditionalHashes.add(hash);
+        }
+        RootRecord next = applyChange(revision, request.getChanges(index), hash);
         StagedRow replaced =
             next == null ? null : stagedRows.put(hash, new StagedRow(next, writeIndex));
         if (replaced != null && replaced.writeIndex() != writeIndex) {
           overwrittenIndexes.set(replaced.writeIndex());
         }
       }
+      response.setVersion(findCommonVersion(request, hashes));
     }
-    history.addResult(id, revision, response.getOutcome(), response.getFailedIndex());
-    return WriteHistory.buildResponse(response);
+    WriteResponse result = WriteHistory.buildResponse(response);
+    history.addResult(id, result);
+    return result;
+  }
+
+  /** Returns the version that all records that {@code request} has put share, or 0. */
+  private long findCommonVersion(WriteRequest request, long[] hashes) {
+    long version = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      StagedRow staged = request.getChanges(index).hasPut() ? stagedRows.get(hashes[index]) : null;
+      if (staged != null) {
+        if (version != 0 && version != staged.row().version()) {
+          return 0;
+        }
+        version = staged.row().version();
+      }
+    }
+    return version;
   }
 
   private @Nullable RootRecord getRow(long hash) {
+    if (KeyHash.getKind(hash) == Changes.HOLD_POLICY) {
+      return null;
+    }
     StagedRow staged = stagedRows.get(hash);
     return staged != null ? staged.row() : table.getRecord(hash);
   }
@@ -120,11 +166,13 @@ final class RootState {
     for (int index = 0; index < request.getConditionsCount(); index++) {
       Condition condition = request.getConditions(index);
       RootRecord record = getRow(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
-      long version =
+      // A write reports one version, which is its revision if only some records kept theirs.
+      boolean isSatisfied =
           record == null || record.isDeleted() || !record.key().equals(condition.getKeyBytes())
-              ? 0
-              : record.version();
-      if (version != condition.getVersion()) {
+              ? condition.getVersion() == 0
+              : condition.getVersion() == record.version()
+                  || condition.getVersion() == record.writtenRevision();
+      if (!isSatisfied) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED).setFailedIndex(index);
         return;
       }
@@ -153,14 +201,23 @@ final class RootState {
   }
 
   /** Returns the key's new row, or null if it stays as it is. */
-  private @Nullable RootRecord applyChange(
-      long revision, Change change, @Nullable RootRecord previous) {
+  private @Nullable RootRecord applyChange(long revision, Change change, long hash) {
+    RootRecord previous = getRow(hash);
     ByteString key = ByteString.copyFromUtf8(ChangeKeys.getKey(change));
     RootRecord live = previous == null || previous.isDeleted() ? null : previous;
     RootRecord tombstone = new RootRecord(key, revision, revision, true, ByteString.EMPTY);
     return switch (change.getChangeCase()) {
       case PUT -> {
         ByteString value = change.getPut().getValue();
+        RootRecord published = stagedRows.containsKey(hash) ? table.getRecord(hash) : previous;
+        if (!isFormatOne
+            && !conditionalHashes.contains(hash)
+            && published != null
+            && !published.isDeleted()
+            && published.value().equals(value)) {
+          yield new RootRecord(
+              key, published.version(), published.valueVersion(), false, value, revision);
+        }
         long valueVersion =
             live != null && live.value().equals(value) ? live.valueVersion() : revision;
         yield new RootRecord(key, revision, valueVersion, false, value);

@@ -23,6 +23,8 @@ final class WriteHistory {
   private static final int OVERWRITTEN_FLAG = 1 << 7;
   private static final int FAILED_INDEX_SHIFT = 8;
   private static final long RESERVED_FLAG = 1L << 40;
+  // With this flag, the write was stored, and the bits from FAILED_INDEX_SHIFT on hold its version.
+  private static final int KEPT_VERSION_FLAG = 1 << 6;
 
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
 
@@ -52,6 +54,13 @@ final class WriteHistory {
     if (offset < 0) {
       return null;
     }
+    if ((ring[offset + 2] & KEPT_VERSION_FLAG) != 0) {
+      return WriteResponse.newBuilder()
+          .setRevision(ring[offset + 1])
+          .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
+          .setVersion(ring[offset + 2] >>> FAILED_INDEX_SHIFT)
+          .build();
+    }
     return buildResponse(
         WriteResponse.newBuilder()
             .setRevision(ring[offset + 1])
@@ -63,7 +72,8 @@ final class WriteHistory {
 
   /**
    * Derives {@code version} and {@code revision} from the entry's revision in {@code response}, so
-   * that only the writer of the stored value can replace it unread.
+   * that only the writer of the stored value can replace it unread. A version that is already set
+   * is that of records which kept theirs.
    */
   static WriteResponse buildResponse(WriteResponse.Builder response) {
     if (response.getIsRevisionReserved()) {
@@ -71,7 +81,8 @@ final class WriteHistory {
     }
     boolean isStored =
         response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED && !response.getIsOverwritten();
-    return response.setVersion(isStored ? response.getRevision() : UNMATCHABLE_VERSION).build();
+    long version = response.getVersion() != 0 ? response.getVersion() : response.getRevision();
+    return response.setVersion(isStored ? version : UNMATCHABLE_VERSION).build();
   }
 
   /** Whether an earlier attempt of this write may have left the history. */
@@ -79,15 +90,24 @@ final class WriteHistory {
     return id.getBaseRevision() < evictedThrough;
   }
 
-  void addResult(WriteId id, long revision, WriteOutcome outcome, int failedIndex) {
-    add(identify(id), revision, (long) failedIndex << FAILED_INDEX_SHIFT | outcome.getNumber());
+  void addResult(WriteId id, WriteResponse response) {
+    boolean hasKeptVersion =
+        response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+            && response.getVersion() != response.getRevision();
+    add(
+        identify(id),
+        response.getRevision(),
+        hasKeptVersion
+            ? response.getVersion() << FAILED_INDEX_SHIFT | KEPT_VERSION_FLAG
+            : (long) response.getFailedIndex() << FAILED_INDEX_SHIFT | response.getOutcomeValue());
   }
 
   /** Marks the result of {@code id}, unless it has been evicted, and returns the new response. */
   WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
     int offset = offsets.get(identify(id));
     if (offset >= 0) {
-      ring[offset + 2] |= OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0);
+      ring[offset + 2] =
+          response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0);
     }
     return buildResponse(
         response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));

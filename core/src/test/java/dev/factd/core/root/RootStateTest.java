@@ -9,6 +9,7 @@ import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
@@ -146,6 +147,104 @@ class RootStateTest {
     assertThat(rows.tombstoneCount).isEqualTo(40);
   }
 
+  @Test
+  void holdPolicyDoesNotOverwriteTheFunctionVersionThatItOvertakes() {
+    RootState state = new RootState(new EvidenceTable());
+    FunctionVersion.Builder version =
+        FunctionVersion.newBuilder().setFunction("quote").setVersion(2);
+    state.applyEntry(
+        7, createEntry(createWrite(1, 2, createPolicy(1, "quote").getChanges(0).toBuilder())));
+
+    state.applyEntry(
+        8, createEntry(createWrite(1, 1, Change.newBuilder().setSetFunctionVersion(version))));
+
+    assertThat(state.table.getVersion(KeyHash.of(KeyHash.FUNCTION, "quote"))).isEqualTo(8);
+  }
+
+  @Test
+  void putOfTheSameValueAndItsRetryReportTheKeptVersion() {
+    RootState state = createStateWithRate();
+    RootEntry entry = createEntry(createPut(2, 1, "rate"));
+
+    RootState.Applied applied = state.applyEntry(8, entry);
+
+    assertThat(applied.changedHashes().size()).isZero();
+    assertThat(applied.responses().getFirst().getRevision()).isEqualTo(8);
+    assertThat(applied.responses().getFirst().getVersion()).isEqualTo(7);
+    assertThat(getRateVersion(state)).isEqualTo(7);
+    state.applyEntry(9, createEntry(createPut(3, 2, "rate")));
+    assertThat(state.applyEntry(10, entry).responses()).isEqualTo(applied.responses());
+    assertThat(getRateVersion(state)).isEqualTo(9);
+  }
+
+  @Test
+  void valuesAreComparedAtPublication() {
+    RootState state = createStateWithRate();
+
+    state.applyEntry(8, createEntry(createPut(2, 2, "rate"), createPut(3, 1, "rate")));
+
+    assertThat(getRateVersion(state)).isEqualTo(7);
+  }
+
+  @Test
+  void putOfTheSameValueStillOverwritesTheEarlierWriteThatItOvertakes() {
+    RootState state = new RootState(new EvidenceTable());
+    state.applyEntry(7, createEntry(createPut(1, 2, "rate")));
+    state.applyEntry(8, createEntry(createPut(2, 2, "rate")));
+
+    state.applyEntry(9, createEntry(createPut(2, 1, "rate")));
+
+    assertThat(getRateVersion(state)).isEqualTo(7);
+  }
+
+  @Test
+  void onlyOneOfTwoConditionalPutsOfTheSameValueApplies() {
+    RootState state = createStateWithRate();
+    RootEntry entry =
+        createEntry(
+            createConditionalPut(2, 7), createPut(3, 1, "rate"), createConditionalPut(4, 7));
+
+    assertThat(state.applyEntry(8, entry).responses().getLast().getOutcome())
+        .isEqualTo(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED);
+    assertThat(getRateVersion(state)).isEqualTo(8);
+  }
+
+  @Test
+  void versionOfAWriteWithKeptAndNewVersionsSatisfiesACondition() {
+    RootState state = createStateWithRate();
+    WriteRequest write =
+        createPut(2, 1, "rate").toBuilder()
+            .addChanges(createPut(2, 1, "fee").getChanges(0))
+            .build();
+    long version = state.applyEntry(8, createEntry(write)).responses().getFirst().getVersion();
+    assertThat(getRateVersion(state)).isEqualTo(7);
+
+    state.applyEntry(9, createEntry(createConditionalPut(3, version)));
+
+    assertThat(getRateVersion(state)).isEqualTo(9);
+  }
+
+  @Test
+  void entryOfFormatOneMakesANewVersionForTheSameValue() {
+    RootState state = createStateWithRate();
+
+    state.applyEntry(
+        8, createEntry(createPut(2, 1, "rate")).toBuilder().clearFormatVersion().build());
+
+    assertThat(getRateVersion(state)).isEqualTo(8);
+  }
+
+  /** The record {@code rate} has the value v1 and version 7. */
+  private static RootState createStateWithRate() {
+    RootState state = new RootState(new EvidenceTable());
+    state.applyEntry(7, createEntry(createPut(1, 1, "rate")));
+    return state;
+  }
+
+  private static long getRateVersion(RootState state) {
+    return state.table.getVersion(KeyHash.of(KeyHash.EVIDENCE, "rate"));
+  }
+
   private static WriteRequest createPolicy(long clientId, String prefix) {
     return createWrite(
         clientId,
@@ -178,7 +277,7 @@ class RootStateTest {
   }
 
   private static RootEntry createEntry(WriteRequest... requests) {
-    RootEntry.Builder entry = RootEntry.newBuilder();
+    RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
     for (WriteRequest request : requests) {
       entry.addWrites(LoggedWrite.newBuilder().setRequest(request));
     }

@@ -16,6 +16,7 @@ import dev.factd.simulation.oracle.History.Interval;
 import dev.factd.simulation.oracle.History.Write;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -41,6 +42,8 @@ final class EvidenceLog {
     Change change = Change.getDefaultInstance();
     // A put that was not reported as overwritten is the only candidate.
     boolean isDecided;
+    // Only a conditional write gives the same value a new version.
+    boolean isConditional;
   }
 
   private final History history;
@@ -60,6 +63,7 @@ final class EvidenceLog {
     history.evidenceReads.forEach(this::checkRead);
     newestFirst.forEach(this::checkConditions);
     newestFirst.forEach(this::checkReportedRevision);
+    newestFirst.forEach(this::checkReportedVersion);
   }
 
   private void addWrite(Write write) {
@@ -82,8 +86,9 @@ final class EvidenceLog {
       Entry entry = getEntries(key).computeIfAbsent(revision, _ -> new Entry());
       entry.writes.add(write);
       entry.change = change;
+      entry.isConditional |= write.request.getConditionsCount() > 0;
       long value = change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT;
-      if (change.hasPut() && response.getVersion() == response.getRevision()) {
+      if (change.hasPut() && !response.getIsOverwritten()) {
         CONDITION_IS_EVALUATED.check(
             !entry.isDecided,
             () -> "two writes own version " + response.getVersion() + " of " + key);
@@ -130,6 +135,20 @@ final class EvidenceLog {
     }
   }
 
+  private void checkReportedVersion(Write write) {
+    WriteResponse response = Objects.requireNonNull(write.response);
+    List<Change> puts = write.request.getChangesList().stream().filter(Change::hasPut).toList();
+    if (puts.size() == 1 && response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      Set<Long> versions =
+          getCandidateVersions(
+              Key.ofEvidence(puts.getFirst().getPut().getKey()),
+              Revisions.getEntryRevision(response));
+      CONDITION_IS_EVALUATED.check(
+          versions.contains(response.getVersion()) != response.getIsOverwritten(),
+          () -> write.request + " got " + response + " at versions " + versions);
+    }
+  }
+
   private void checkRead(History.EvidenceRead read) {
     CONDITION_IS_EVALUATED.check(
         !reservedRevisions.contains(read.revision()), () -> read + " has a reserved revision");
@@ -141,10 +160,13 @@ final class EvidenceLog {
     if (newest != null) {
       Set<Long> candidates = newest.getValue().candidateValues;
       P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
-          candidates.contains(read.value())
-              && (read.version() == 0 || read.version() == newest.getKey()),
-          () -> read + " should have version " + newest.getKey() + " and one of " + candidates);
+          candidates.contains(read.value()),
+          () -> read + " should have one of the values " + candidates);
       candidates.retainAll(Set.of(read.value()));
+      Set<Long> versions = getCandidateVersions(Key.ofEvidence(read.key()), read.revision());
+      P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+          versions.contains(read.version()),
+          () -> read + " should have one of the versions " + versions);
     }
   }
 
@@ -180,9 +202,38 @@ final class EvidenceLog {
   Set<Long> getCandidateVersions(Key key, long revision) {
     Set<Long> versions = new LinkedHashSet<>();
     for (long value : getCandidateValues(key, revision)) {
-      versions.add(value == Values.ABSENT ? 0L : getEntries(key).floorKey(revision));
+      if (value == Values.ABSENT) {
+        versions.add(0L);
+        continue;
+      }
+      for (Map.Entry<Long, Entry> entry :
+          getEntries(key).headMap(revision, true).reversed().entrySet()) {
+        Set<Long> previousValues =
+            entry.getValue().isConditional ? Set.of() : getCandidateValues(key, entry.getKey() - 1);
+        if (!previousValues.equals(Set.of(value))) {
+          versions.add(entry.getKey());
+        }
+        if (!previousValues.contains(value)) {
+          break;
+        }
+      }
     }
     return versions;
+  }
+
+  /** Returns whether the changes of {@code key} in {@code revision} may have kept its version. */
+  private boolean mayKeepVersion(Key key, long revision) {
+    return key.isEvidence()
+        && !Collections.disjoint(
+            getCandidateVersions(key, revision), getCandidateVersions(key, revision - 1));
+  }
+
+  private boolean mustKeepVersion(Key key, long revision) {
+    Set<Long> values = getCandidateValues(key, revision);
+    return values.size() == 1
+        && !values.contains(Values.ABSENT)
+        && values.equals(getCandidateValues(key, revision - 1))
+        && mayKeepVersion(key, revision);
   }
 
   /** Returns the redefinition that applies at {@code revision}, if no delete followed it. */
@@ -203,15 +254,14 @@ final class EvidenceLog {
 
   /**
    * Returns the first revision after {@code revision} that certainly changed one of {@code keys},
-   * or {@link History#NEVER}. A delete of an absent record need not count as a change.
+   * or {@link History#NEVER}. A delete of an absent record, and a put that keeps the version, are
+   * no changes.
    */
   long findFirstChange(Collection<Key> keys, long revision) {
     long first = History.NEVER;
     for (Key key : keys) {
       for (long changeRevision : getEntries(key).tailMap(revision, false).keySet()) {
-        if (!key.isEvidence()
-            || !getCandidateValues(key, changeRevision).contains(Values.ABSENT)
-            || !getCandidateValues(key, changeRevision - 1).contains(Values.ABSENT)) {
+        if (!mayKeepVersion(key, changeRevision)) {
           first = Math.min(first, changeRevision);
           break;
         }
@@ -220,11 +270,19 @@ final class EvidenceLog {
     return first;
   }
 
-  /** Returns the applied writes to any of {@code keys} in {@code (afterRevision, lastRevision]}. */
+  /**
+   * Returns the writes that may have changed any of {@code keys} in {@code (afterRevision,
+   * lastRevision]}.
+   */
   Stream<Write> findWrites(Collection<Key> keys, long afterRevision, long lastRevision) {
     return keys.stream()
-        .flatMap(key -> getEntries(key).tailMap(afterRevision, false).entrySet().stream())
-        .filter(entry -> entry.getKey() <= lastRevision)
+        .flatMap(
+            key ->
+                getEntries(key).tailMap(afterRevision, false).entrySet().stream()
+                    .filter(
+                        entry ->
+                            entry.getKey() <= lastRevision
+                                && !mustKeepVersion(key, entry.getKey())))
         .flatMap(entry -> entry.getValue().writes.stream());
   }
 
