@@ -53,6 +53,11 @@ final class Problems {
       problems.add(node + " does not answer: " + report.error());
       return;
     }
+    if (!status.getMemoryShortage().isEmpty()) {
+      problems.add(
+          "%s %s, so new facts and evidence are refused. Delete data, add nodes or raise that limit."
+              .formatted(node, status.getMemoryShortage()));
+    }
     Map<String, List<String>> groupsByDetail = new TreeMap<>();
     addRecovery(groupsByDetail, "the root group", status.getRoot());
     for (ShardStatus shard : status.getShardsList()) {

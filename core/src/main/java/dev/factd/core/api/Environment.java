@@ -3,6 +3,7 @@ package dev.factd.core.api;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.PeerMessage;
+import java.util.List;
 
 /** Everything outside the state machines of a node. The server and the simulation implement it. */
 public interface Environment {
@@ -38,4 +39,9 @@ public interface Environment {
 
   /** Returns a seed that differs between runs of the node. */
   long getRandomSeed();
+
+  /** Returns the recent use of each memory limit, without blocking. */
+  default List<MemoryUsage> getMemoryUsages() {
+    return List.of();
+  }
 }

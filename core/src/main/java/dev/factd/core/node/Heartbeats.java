@@ -25,6 +25,7 @@ final class Heartbeats {
     Heartbeat.Builder heartbeat =
         createHeartbeat()
             .setIsReady(member.isReady())
+            .setMemoryShortage(member.findMemoryShortage())
             .setStableRevision(member.getEvidence().getRevision())
             .setLayoutGeneration(member.getLayout().getGeneration());
     addLeadership(heartbeat, member.root.getLeadership(), false);
@@ -52,6 +53,7 @@ final class Heartbeats {
       router.sendLayout(senderId);
     }
     member.directory.recordHeartbeat(senderId, heartbeat);
+    member.memoryLimits.recordShortage(senderId, heartbeat.getMemoryShortage());
     failureDetector.recordHeartbeat(senderId);
     member.controller.recordHeartbeat(senderId, heartbeat);
     member.root.learnStableRevision(heartbeat.getStableRevision());

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
@@ -20,8 +21,11 @@ import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.shard.WorkerSession;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +51,7 @@ final class Member implements ShardHost, RootListener {
   final MembershipCalls membershipCalls;
   final MessageRouter router;
   final Heartbeats heartbeats;
+  final MemoryLimits memoryLimits;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -76,6 +81,7 @@ final class Member implements ShardHost, RootListener {
             this::getVotingTerm,
             this);
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
+    this.memoryLimits = new MemoryLimits(loop, root.getTable());
     this.heartbeats = new Heartbeats(this, router, failureDetector);
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
@@ -115,6 +121,16 @@ final class Member implements ShardHost, RootListener {
 
   ClusterLayout getLayout() {
     return layout;
+  }
+
+  MemoryShortage findMemoryShortage() {
+    List<MemoryUsage> usages = environment.getMemoryUsages();
+    if (usages.isEmpty()) {
+      return MemoryShortage.getDefaultInstance();
+    }
+    List<FactStore> stores =
+        shards.getReplicas().stream().map(ShardReplica::getStore).filter(Objects::nonNull).toList();
+    return new MemoryForecast(getEvidence(), stores).findShortage(usages);
   }
 
   boolean isRemoved() {

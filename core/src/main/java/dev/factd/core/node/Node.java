@@ -145,6 +145,7 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkWrite(request);
+          member.memoryLimits.checkWrite(request);
           return writes.submitWrite(request, cancellation);
         });
   }
@@ -180,6 +181,7 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkBatch("definitions", request.getDefinitionsCount(), request);
           request.getDefinitionsList().forEach(Requests::checkDefinition);
+          member.memoryLimits.checkGrowth();
           definitionLimits.checkBacklog(request.getDefinitionsList());
           return definitionLimits
               .checkFunctions(request.getDefinitionsList())

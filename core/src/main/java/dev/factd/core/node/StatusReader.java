@@ -77,6 +77,11 @@ final class StatusReader {
                       .setIsReady(member.isReady())
                       .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)
+                      .setMemoryShortage(
+                          member
+                              .memoryLimits
+                              .getShortage(member.getConfig().nodeId())
+                              .getDescription())
                       .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
               member.root.fillStatus(status);
               return status.build();

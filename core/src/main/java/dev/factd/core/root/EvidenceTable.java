@@ -103,6 +103,11 @@ public final class EvidenceTable {
     return rows.records[kind].collectPage(cursor, count, output);
   }
 
+  /** See {@link dev.factd.core.table.RecordTable#getReusableBytes}. */
+  public long getReusableBytes(int kind) {
+    return rows.records[kind].getReusableBytes();
+  }
+
   public int getRowCount(int kind) {
     return rows.records[kind].getSize();
   }

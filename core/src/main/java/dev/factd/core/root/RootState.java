@@ -168,7 +168,7 @@ final class RootState {
       RootRecord record = getRow(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
       // A write reports one version, which is its revision if only some records kept theirs.
       boolean isSatisfied =
-          record == null || record.isDeleted() || !record.key().equals(condition.getKeyBytes())
+          (record == null || record.isDeleted() || !record.key().equals(condition.getKeyBytes()))
               ? condition.getVersion() == 0
               : condition.getVersion() == record.version()
                   || condition.getVersion() == record.writtenRevision();

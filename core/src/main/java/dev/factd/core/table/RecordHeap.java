@@ -27,7 +27,7 @@ final class RecordHeap {
   private static final int PAGE_BYTES = 1 << 16;
   private static final int MAX_PREFETCH_BYTES = 192;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
-  private static final int MAX_CELL_BYTES = 8192;
+  static final int MAX_CELL_BYTES = 8192;
 
   // A handle holds the length above this bit, and the address below it. A larger array
   // stays on the Java heap: its handle is negative, and holds an index in largeArrays.
@@ -65,9 +65,14 @@ final class RecordHeap {
   private int pageCount;
   private int largeCount;
   private long largeBytes;
+  private long liveCellBytes;
 
   long getMemoryBytes() {
     return (long) pageCount * PAGE_BYTES + largeBytes;
+  }
+
+  long getReusableBytes() {
+    return (long) pageCount * PAGE_BYTES - liveCellBytes;
   }
 
   /** Copies a non-empty array, and returns its non-zero handle. */
@@ -84,6 +89,7 @@ final class RecordHeap {
       page.unusedOffset += page.cellBytes;
     }
     page.liveCount++;
+    liveCellBytes += page.cellBytes;
     return overwrite(page.address + cell, source, offset, length);
   }
 
@@ -149,6 +155,7 @@ final class RecordHeap {
     Reference.reachabilityFence(arena);
     page.freeOffset = (int) (address - page.address);
     page.liveCount--;
+    liveCellBytes -= page.cellBytes;
     if (page == sizeClass.currentPage) {
       return;
     }

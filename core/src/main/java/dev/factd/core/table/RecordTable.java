@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
+  /** A larger record is stored on the Java heap. */
+  public static final int MAX_OFF_HEAP_RECORD_BYTES = RecordHeap.MAX_CELL_BYTES;
+
   private static final byte[] ABSENT = new byte[0];
 
   private final LongTable handles;
@@ -45,6 +48,13 @@ public final class RecordTable {
 
   public long getMemoryBytes() {
     return handles.getMemoryBytes() + heap.getMemoryBytes();
+  }
+
+  /**
+   * Returns the allocated bytes that hold no record. Exact on the writer thread, otherwise recent.
+   */
+  public long getReusableBytes() {
+    return heap.getReusableBytes();
   }
 
   public boolean contains(long hash) {

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.placement.Layouts;
@@ -18,6 +19,7 @@ import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,6 +42,7 @@ public final class ServerEnvironment implements Environment {
   private final LayoutFile layoutFile;
   private final Runnable removalHandler;
   private final Path scratchDirectory;
+  private final MemoryMonitor memoryMonitor = new MemoryMonitor();
   private final AtomicLong noticeLogCount = new AtomicLong();
   private final long randomSeed = new SecureRandom().nextLong();
   private volatile boolean isPaced;
@@ -144,5 +147,10 @@ public final class ServerEnvironment implements Environment {
   @Override
   public long getRandomSeed() {
     return randomSeed;
+  }
+
+  @Override
+  public List<MemoryUsage> getMemoryUsages() {
+    return memoryMonitor.measureUsages();
   }
 }
