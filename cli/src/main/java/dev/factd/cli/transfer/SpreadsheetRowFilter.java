@@ -1,5 +1,6 @@
 package dev.factd.cli.transfer;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -41,6 +42,9 @@ final class SpreadsheetRowFilter {
       return true;
     }
     String key = row.cells().getOrDefault(keyColumn, "");
+    if (!Normalizer.isNormalized(key, Normalizer.Form.NFC)) {
+      throw new BadRowException(row.lineNumber(), "the key '" + key + "' is not in Unicode form NFC, so it differs from the same key as typed. Retype it, or give its exact bytes in a column " + keyColumn + Columns.BASE64_SUFFIX + ".");
+    }
     for (String label : key.isEmpty() ? row.cells().values() : List.of(key)) {
       if (TOTAL_LABEL.matcher(label).matches()
           && !applyAction(

@@ -158,6 +158,11 @@ class InputFileTest {
   }
 
   @Test
+  void refusesAKeyWithADecomposedAccent() {
+    assertRejected(FileFormat.CSV, "key,value\ncafe\u0301,1\n", "line 2", "not in Unicode form NFC");
+  }
+
+  @Test
   void stopsAtAnOversizedRow() {
     String text = "x".repeat(TextInput.MAX_ROW_CHARACTERS + (1 << 17));
     assertRejected(FileFormat.CSV, "key,value\na,\"" + text, "line 2: the row exceeds");
