@@ -13,11 +13,14 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.oracle.FinalState;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
@@ -79,6 +82,22 @@ final class Convergence {
     scheduler.runFor(POLL_NANOS);
   }
 
+  /** Changes every evidence record, and waits for the repairs. The cluster may have a fault. */
+  void waitForStormRecovery(List<String> evidenceKeys, String faultName) {
+    WriteRequest.Builder storm = WriteRequest.newBuilder();
+    // No earlier write has this value, and no function throws on it.
+    long value = 2L * RandomGraph.FAILURE_VALUE + scheduler.getRandom().nextInt(2);
+    evidenceKeys.forEach(key -> storm.addChanges(Writer.createPut(key, value)));
+    new Writer(cluster, transport).sendWrite(storm, _ -> {});
+    CLUSTER_CONVERGES.check(
+        scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
+        () -> "a write gets no response during " + faultName);
+    waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "facts are not repaired during " + faultName,
+        new FinalState(cluster.getHistory(), catalog)::getKeysWithoutFinalNotice);
+  }
+
   private void waitForCalls() {
     CLUSTER_CONVERGES.check(
         scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
@@ -91,7 +110,8 @@ final class Convergence {
       long elapsedNanos = scheduler.getTimeNanos() - startNanos;
       if (elapsedNanos > STEP_TIMEOUT_NANOS) {
         traceExplanations();
-        throw invariant.createViolation(problem + ": " + found);
+        throw invariant.createViolation(
+            problem + ": " + found.size() + ", among them " + found.stream().limit(20).toList());
       }
       scheduler.runFor(POLL_NANOS + elapsedNanos / 4);
     }

@@ -1,5 +1,6 @@
 package dev.factd.simulation;
 
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
 import dev.factd.simulation.client.ClientTransport;
@@ -14,17 +15,31 @@ import dev.factd.simulation.oracle.HistoryChecker;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.Scheduler.TraceLevel;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs one seed: a random cluster under random load and faults, its convergence, and the oracle.
+ * Runs one seed: a random cluster under random load and faults, its convergence, a storm under a
+ * lasting fault, and the oracle.
  */
 public final class Simulation {
   /** What a seed did. Two runs of one seed have equal summaries. */
   public record Summary(
       long eventCount, long simulatedNanos, int faultCount, HistoryChecker.Coverage coverage) {}
+
+  /** A large graph takes as long as dozens of small ones. */
+  private static final int LARGE_GRAPH_SEED_INTERVAL = 50;
+
+  private static final List<RandomGraph.Shape> SMALL_SHAPES =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(RandomGraph.Shape.LARGE)));
+
+  private static final List<TolerableFaults.Kind> LASTING_FAULT_KINDS =
+      List.of(
+          TolerableFaults.Kind.ISOLATE_WORKERS,
+          TolerableFaults.Kind.SLOW_NODE,
+          TolerableFaults.Kind.KILL_NODE);
 
   private Simulation() {}
 
@@ -32,7 +47,7 @@ public final class Simulation {
   public static Summary runSeed(long seed, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runPhases(scheduler, seed % 3 == 0);
+      return runPhases(scheduler, seed);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
           String.format(
@@ -46,9 +61,13 @@ public final class Simulation {
     }
   }
 
-  private static Summary runPhases(Scheduler scheduler, boolean hasMembershipChanges) {
+  private static Summary runPhases(Scheduler scheduler, long seed) {
+    boolean hasMembershipChanges = seed % 3 == 0;
     ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
-    RandomGraph.Shape shape = scheduler.drawElement(List.of(RandomGraph.Shape.values()));
+    RandomGraph.Shape shape =
+        seed % LARGE_GRAPH_SEED_INTERVAL == 0
+            ? RandomGraph.Shape.LARGE
+            : scheduler.drawElement(SMALL_SHAPES);
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
     RandomGraph graph = new RandomGraph(scheduler, catalog, shape);
@@ -64,17 +83,29 @@ public final class Simulation {
     faults.start();
     Operator operator = new Operator(cluster, transport);
     operator.start();
-    scheduler.runFor(scheduler.drawLogUniform(SECOND, 6 * SECOND));
+    long endNanos = scheduler.getTimeNanos() + scheduler.drawLogUniform(SECOND, 6 * SECOND);
+    TolerableFaults tolerableFaults = new TolerableFaults(cluster, workload);
+    tolerableFaults.injectWhile(() -> scheduler.getTimeNanos() < endNanos);
+    scheduler.runFor(endNanos - scheduler.getTimeNanos());
+    tolerableFaults.healFault();
     operator.stop();
     faults.stop();
     workload.stop();
 
-    new Convergence(cluster, transport, workload, catalog)
-        .waitForConvergence(graph.getEvidenceKeys());
+    Convergence convergence = new Convergence(cluster, transport, workload, catalog);
+    convergence.waitForConvergence(graph.getEvidenceKeys());
+
+    TolerableFaults.Kind lastingFault = scheduler.drawElement(LASTING_FAULT_KINDS);
+    tolerableFaults.injectFault(lastingFault);
+    // The storm starts before or after the cluster has detected the fault.
+    scheduler.runFor(scheduler.drawLogUniform(MICROSECOND, 3 * SECOND));
+    convergence.waitForStormRecovery(graph.getEvidenceKeys(), lastingFault.name());
+    tolerableFaults.healFault();
+    convergence.waitForConvergence(graph.getEvidenceKeys());
     return new Summary(
         scheduler.getEventCount(),
         scheduler.getTimeNanos(),
-        faults.getFaultCount(),
+        faults.getFaultCount() + tolerableFaults.getFaultCount(),
         HistoryChecker.checkHistory(cluster.getHistory(), catalog));
   }
 }

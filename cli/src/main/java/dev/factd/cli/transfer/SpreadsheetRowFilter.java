@@ -43,7 +43,14 @@ final class SpreadsheetRowFilter {
     }
     String key = row.cells().getOrDefault(keyColumn, "");
     if (!Normalizer.isNormalized(key, Normalizer.Form.NFC)) {
-      throw new BadRowException(row.lineNumber(), "the key '" + key + "' is not in Unicode form NFC, so it differs from the same key as typed. Retype it, or give its exact bytes in a column " + keyColumn + Columns.BASE64_SUFFIX + ".");
+      throw new BadRowException(
+          row.lineNumber(),
+          "the key '"
+              + key
+              + "' is not in Unicode form NFC, so it differs from the same key as typed. Retype it, or give its exact bytes in a column "
+              + keyColumn
+              + Columns.BASE64_SUFFIX
+              + ".");
     }
     for (String label : key.isEmpty() ? row.cells().values() : List.of(key)) {
       if (TOTAL_LABEL.matcher(label).matches()

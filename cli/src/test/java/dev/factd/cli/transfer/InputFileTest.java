@@ -159,7 +159,8 @@ class InputFileTest {
 
   @Test
   void refusesAKeyWithADecomposedAccent() {
-    assertRejected(FileFormat.CSV, "key,value\ncafe\u0301,1\n", "line 2", "not in Unicode form NFC");
+    assertRejected(
+        FileFormat.CSV, "key,value\ncafe\u0301,1\n", "line 2", "not in Unicode form NFC");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.factd.simulation.client;
 
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
@@ -11,6 +13,9 @@ import java.util.function.Consumer;
 
 /** An ordered, delayed stream to one node. When it ends, the messages in flight are lost. */
 public final class ClientStream<Q, R> {
+  /** An SDK abandons a silent stream after this time, and opens one through another node. */
+  private static final long SILENCE_TIMEOUT_NANOS = 2 * SECOND;
+
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Direction toNode = new Direction();
@@ -18,6 +23,7 @@ public final class ClientStream<Q, R> {
   private Consumer<Q> requestHandler = request -> {};
   private Runnable closeHandler = () -> {};
   private boolean isClosed;
+  private boolean isBlackholed;
 
   public ClientStream(
       SimulatedCluster cluster,
@@ -65,6 +71,13 @@ public final class ClientStream<Q, R> {
     }
   }
 
+  /** Silently drops all messages. The node sees no close until the returned action runs. */
+  public Runnable blackhole() {
+    isBlackholed = true;
+    cluster.getScheduler().schedule(SILENCE_TIMEOUT_NANOS, this::close);
+    return () -> node.getConnectionLoop().execute(closeHandler);
+  }
+
   private void runIfOpen(Runnable action) {
     if (!isClosed) {
       action.run();
@@ -84,7 +97,13 @@ public final class ClientStream<Q, R> {
       long nowNanos = scheduler.getTimeNanos();
       lastDeliveryNanos =
           Math.max(lastDeliveryNanos, nowNanos + cluster.getNetwork().drawDelayNanos());
-      scheduler.schedule(lastDeliveryNanos - nowNanos, delivery);
+      scheduler.schedule(
+          lastDeliveryNanos - nowNanos,
+          () -> {
+            if (!isBlackholed) {
+              delivery.run();
+            }
+          });
     }
   }
 }

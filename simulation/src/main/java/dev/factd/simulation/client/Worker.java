@@ -14,6 +14,7 @@ import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
@@ -58,6 +59,7 @@ public final class Worker {
   private final SimulatedProcess.Loop loop;
   private final List<Connection> connections = new ArrayList<>();
   private double faultProbability;
+  private boolean isBroken;
 
   public Worker(SimulatedCluster cluster, Catalog catalog, Settings settings) {
     this.cluster = cluster;
@@ -74,6 +76,15 @@ public final class Worker {
   /** Sets the probability of each kind of misbehavior for each lease. */
   public void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /** Every function of a broken worker throws at once. */
+  public void setBroken(boolean isBroken) {
+    this.isBroken = isBroken;
+  }
+
+  public ClientStream<WorkRequest, WorkResponse> getStream(int nodeId) {
+    return connections.get(nodeId).stream;
   }
 
   /** Closes all streams. The worker reconnects, and its running jobs become zombies. */
@@ -143,6 +154,10 @@ public final class Worker {
     }
 
     private void continueJob(Job job) {
+      if (isBroken) {
+        finishJob(job, new Program.Threw(Key.ofFact(job.getKey())));
+        return;
+      }
       Program.Result result = job.runProgram();
       if (result instanceof Program.Suspended suspended) {
         stream.sendRequest(job.createReadRequest(suspended.key()));

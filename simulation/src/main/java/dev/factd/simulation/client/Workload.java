@@ -115,7 +115,11 @@ public final class Workload {
         .toList();
   }
 
-  private void startWorker(String name) {
+  public List<Worker> getWorkers() {
+    return List.copyOf(workers);
+  }
+
+  public void startWorker(String name) {
     Worker worker =
         new Worker(
             cluster,
@@ -127,7 +131,7 @@ public final class Workload {
                 scheduler.drawElement(List.of(1_000, 300_000)),
                 scheduler.drawElement(List.of(1, 4, 64))));
     workers.add(worker);
-    worker.setFaultProbability(scheduler.drawElement(List.of(0.0, 0.02, 0.15)));
+    worker.setFaultProbability(isActive ? scheduler.drawElement(List.of(0.0, 0.02, 0.15)) : 0);
     if (scheduler.drawBoolean(0.3)) {
       scheduler.repeatWhile(() -> isActive, SECOND, worker::disconnect);
     }

@@ -169,12 +169,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public boolean isInMinoritySince(long timeNanos) {
-    Network network = cluster.getNetwork();
     return matchesRootMajority(
         timeNanos,
         voter ->
-            network.isLinkDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
-                || network.isLinkDownSince(nodeId, voter, Network.PEER_CHANNEL, timeNanos));
+            isPathDownSince(voter, nodeId, Network.PEER_CHANNEL, timeNanos)
+                || isPathDownSince(nodeId, voter, Network.PEER_CHANNEL, timeNanos));
   }
 
   @Override
@@ -189,10 +188,18 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   /** Either channel can carry a root entry, or tell a node which revisions are stable. */
   private boolean isRootLinkDownSince(int senderId, int receiverId, long timeNanos) {
+    return isPathDownSince(senderId, receiverId, Network.PEER_CHANNEL, timeNanos)
+        && isPathDownSince(senderId, receiverId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos);
+  }
+
+  /** A third node can carry a request or an entry around one cut link. */
+  private boolean isPathDownSince(int senderId, int receiverId, int channel, long timeNanos) {
     Network network = cluster.getNetwork();
-    return network.isLinkDownSince(senderId, receiverId, Network.PEER_CHANNEL, timeNanos)
-        && network.isLinkDownSince(
-            senderId, receiverId, SimulatedConsensus.ROOT_GROUP_ID, timeNanos);
+    return IntStream.range(0, cluster.getNodes().size())
+        .allMatch(
+            viaId ->
+                network.isLinkDownSince(senderId, viaId, channel, timeNanos)
+                    || network.isLinkDownSince(viaId, receiverId, channel, timeNanos));
   }
 
   /** Returns whether the voters that do not match form no majority, in any recent layout. */

@@ -26,7 +26,9 @@ public final class RandomGraph {
     /** Closures have more than 64 evidence records. */
     WIDE,
     /** Each fact reads its predecessor. */
-    DEEP
+    DEEP,
+    /** Thousands of facts, so that queues, batches and windows reach their limits. */
+    LARGE
   }
 
   private final Scheduler scheduler;
@@ -48,7 +50,7 @@ public final class RandomGraph {
     int evidenceCount =
         switch (shape) {
           case TINY -> random.nextInt(1, 4);
-          case MIXED, DEEP -> random.nextInt(3, 16);
+          case MIXED, DEEP, LARGE -> random.nextInt(3, 16);
           case WIDE -> random.nextInt(80, 140);
         };
     int factCount =
@@ -57,14 +59,17 @@ public final class RandomGraph {
           case MIXED -> random.nextInt(5, 30);
           case WIDE -> random.nextInt(4, 12);
           case DEEP -> random.nextInt(15, 45);
+          case LARGE -> random.nextInt(1_000, 6_000);
         };
     evidenceKeys = IntStream.range(0, evidenceCount).mapToObj(index -> "e" + index).toList();
     factKeys =
         IntStream.range(0, factCount)
             .mapToObj(index -> scheduler.drawElement(FACT_PREFIXES) + index)
             .toList();
-    cycleProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.3));
-    failureProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.1));
+    // In a large graph, nearly every fact would otherwise depend on a cycle or a failure.
+    double defectScale = shape == Shape.LARGE ? 0.01 : 1;
+    cycleProbability = defectScale * scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.3));
+    failureProbability = defectScale * scheduler.drawElement(List.of(0.0, 0.0, 0.1));
     maxComputeNanos = scheduler.drawElement(List.of(2L, 20L, 20L, 400L)) * MILLISECOND;
     factKeys.forEach(key -> catalog.addInitialDefinition(drawDefinition(key)));
   }

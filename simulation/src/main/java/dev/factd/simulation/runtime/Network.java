@@ -4,7 +4,9 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Carries messages between nodes, with delay, loss, duplication, reordering and partitions. */
 public final class Network {
@@ -29,6 +31,7 @@ public final class Network {
 
   private final Scheduler scheduler;
   private final List<Runnable> heldMessages = new ArrayList<>();
+  private final Map<Integer, Long> sendDelaysNanos = new HashMap<>();
   private Quality quality = Quality.RELIABLE;
   private Filter dropFilter = Filter.NONE;
   private Filter holdFilter = Filter.NONE;
@@ -44,6 +47,11 @@ public final class Network {
 
   public void setQuality(Quality quality) {
     this.quality = quality;
+  }
+
+  /** Adds {@code delayNanos} to every message that a node sends from now on. */
+  public void setSendDelay(int senderId, long delayNanos) {
+    sendDelaysNanos.put(senderId, delayNanos);
   }
 
   /** Drops matching messages, also those in flight. Replaces the previous filter. */
@@ -96,7 +104,7 @@ public final class Network {
     }
     do {
       scheduler.schedule(
-          drawDelayNanos(),
+          drawDelayNanos() + sendDelaysNanos.getOrDefault(senderId, 0L),
           () -> {
             if (!dropFilter.matches(senderId, receiverId, channel)) {
               delivery.run();
