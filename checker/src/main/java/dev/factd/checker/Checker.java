@@ -23,6 +23,7 @@ public final class Checker implements AutoCloseable {
           new CommitValidator(),
           new FenceValidator(),
           new NoticeValidator(),
+          new WithdrawalValidator(),
           QuorumValidator.MINORITY,
           QuorumValidator.REJOIN,
           new RejoinValidator(),

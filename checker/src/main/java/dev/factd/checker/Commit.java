@@ -14,7 +14,10 @@ final class Commit {
   /** Absent if the server committed without a worker, or the worker did not record the outcome. */
   Event.@Nullable Attempt attempt;
 
-  /** The fact at the revision in its notice; absent for a delete, or if no notice arrived. */
+  /**
+   * The fact at the revision in its notice; absent for a delete or withdrawal, or if no notice
+   * arrived.
+   */
   @Nullable Evaluation evaluation;
 
   Commit(long version) {
@@ -24,6 +27,14 @@ final class Commit {
   /** Returns whether a notice announced this version as a delete. */
   boolean isDelete() {
     return !notices.isEmpty() && notices.getFirst().kind() == Event.NoticeKind.DELETED;
+  }
+
+  boolean isWithdrawal() {
+    return !notices.isEmpty() && notices.getFirst().kind() == Event.NoticeKind.WITHDRAWN;
+  }
+
+  boolean hasValue() {
+    return !isDelete() && !isWithdrawal();
   }
 
   /** Requires a notice. */

@@ -54,7 +54,7 @@ final class FactHistory {
     findings.operationCount.add(
         notices.size() + events.size() - leaderships.size() - (finalState == null ? 0L : 1L));
     for (Commit commit : commits.values()) {
-      if (!commit.notices.isEmpty() && !commit.isDelete()) {
+      if (!commit.notices.isEmpty() && commit.hasValue()) {
         commit.evaluation = evaluator.evaluate(fact, commit.getRevision());
       }
     }

@@ -18,6 +18,9 @@ final class FreshnessValidator implements Validator {
     if (lookup.status() != Status.VALID) {
       return;
     }
+    if (lookup.snapshotRevision() > 0) {
+      checkSnapshot(history, lookup, revision);
+    }
     String problem = "VALID although the closure had changed by the acknowledged revision ";
     Commit commit = history.findAnnouncedCommit(lookup.version());
     if (commit != null) {
@@ -38,6 +41,25 @@ final class FreshnessValidator implements Validator {
           problem + revision,
           lookup,
           "expected " + history.evaluator.evaluate(history.fact, revision));
+    }
+  }
+
+  private static void checkSnapshot(FactHistory history, Lookup lookup, long requiredRevision) {
+    long revision = lookup.snapshotRevision();
+    Commit commit = history.findAnnouncedCommit(lookup.version());
+    if (revision < requiredRevision) {
+      history.report(
+          Rule.P2_FRESHNESS,
+          "a consistent lookup missed the acknowledged revision " + requiredRevision,
+          lookup);
+    } else if (commit != null
+        && !history.isPossible(
+            commit, each -> each.fromRevision() <= revision && revision < each.untilRevision())) {
+      history.report(
+          Rule.P2_FRESHNESS,
+          "the version was not current at the revision of a consistent lookup",
+          lookup,
+          commit);
     }
   }
 

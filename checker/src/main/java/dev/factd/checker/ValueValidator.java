@@ -14,6 +14,7 @@ final class ValueValidator implements Validator {
   @Override
   public void checkFact(FactHistory history) {
     history.checkEach(history.lookups, lookup -> checkLookup(history, lookup));
+    history.checkEach(history.notices, notice -> checkNotice(history, notice));
     history.checkEach(history.attempts, attempt -> checkInputs(history, attempt));
     history.checkEach(history.commits.values(), commit -> checkUnchangedFlag(history, commit));
     if (history.finalState != null && history.finalState.status() == Status.VALID) {
@@ -47,10 +48,20 @@ final class ValueValidator implements Validator {
       return;
     }
     Commit commit = history.commits.get(lookup.version());
-    if (commit == null || commit.isDelete()) {
+    if (commit == null || !commit.hasValue()) {
       history.report(WRONG_VALUE, "VALID without the version of a commit", lookup);
     } else if (!isValueOf(history, commit, lookup.digest(), lookup.endNanos())) {
       history.report(WRONG_VALUE, "the value is not that of its version", lookup, commit);
+    }
+  }
+
+  private static void checkNotice(FactHistory history, Event.Notice notice) {
+    if (notice.digest() == Event.NO_DIGEST) {
+      return;
+    }
+    Commit commit = history.findAnnouncedCommit(notice.version());
+    if (commit == null || !isValueOf(history, commit, notice.digest(), notice.receiveNanos())) {
+      history.report(WRONG_VALUE, "the notice's value is not that of its version", notice);
     }
   }
 
@@ -93,7 +104,7 @@ final class ValueValidator implements Validator {
       return;
     }
     Commit previous = entry.getValue();
-    if (previous.isDelete()
+    if (!previous.hasValue()
         || !history.isPossible(
             commit,
             now -> history.isPossible(previous, before -> before.digest() == now.digest()))) {

@@ -6,6 +6,8 @@ import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.Status;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FreshnessValidatorTest extends HistoryFixture {
   @Test
@@ -92,5 +94,27 @@ class FreshnessValidatorTest extends HistoryFixture {
     addLookup(QUOTE, 170, Status.VALID, 5, 21);
 
     assertThat(assertLegal().constrainedLookupCount()).isOne();
+  }
+
+  /** The lookup overlaps the write, so a plain lookup could return either version. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "2, 2, true", "1, 2, false", "2, 1, false"})
+  void requiresTheVersionOfTheSnapshotRevision(long version, long revision, boolean isLegal)
+      throws IOException {
+    addRepairedChange();
+    events.add(
+        new Event.Lookup(
+            COST,
+            0,
+            toNanos(90),
+            toNanos(150),
+            Status.VALID,
+            version,
+            10 * version,
+            0,
+            0,
+            revision));
+
+    assertBrokenRules(isLegal ? new Rule[0] : new Rule[] {Rule.P2_FRESHNESS});
   }
 }

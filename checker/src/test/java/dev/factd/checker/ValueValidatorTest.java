@@ -114,4 +114,12 @@ class ValueValidatorTest extends HistoryFixture {
     events.add(new Event.FinalFact(ROUNDED, Status.VALID, 1, 8));
     assertThat(assertBrokenRules(Rule.WRONG_VALUE).unconvergedFactCount()).isEqualTo(3);
   }
+
+  @Test
+  void detectsWrongValueInNotice() throws IOException {
+    events.add(new Event.Notice(QUOTE, 0, toNanos(50), 5, 1, Event.NoticeKind.CHANGED, 11));
+    events.add(new Event.Notice(ROUNDED, 0, toNanos(50), 6, 1, Event.NoticeKind.CHANGED, 8));
+
+    assertThat(assertBrokenRules(Rule.WRONG_VALUE).violationCount()).isOne();
+  }
 }

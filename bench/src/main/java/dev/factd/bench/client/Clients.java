@@ -81,6 +81,9 @@ public final class Clients {
   }
 
   private static Event.NoticeKind getNoticeKind(Notice notice) {
+    if (notice.getIsWithdrawn()) {
+      return Event.NoticeKind.WITHDRAWN;
+    }
     if (notice.getIsDeleted()) {
       return Event.NoticeKind.DELETED;
     }

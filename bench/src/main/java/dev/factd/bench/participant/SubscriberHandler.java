@@ -87,7 +87,7 @@ final class SubscriberHandler implements RoleHandler {
       facts[index] = fact;
       versions[index] = version;
       events.add(Clients.toHistoryNotice(notice, fact, subscriber, receiveNanos));
-      if (isMeasuring) {
+      if (isMeasuring && !notice.getIsWithdrawn()) {
         samples.append(
             new NoticeSample(
                 fact, subscriber, (int) version, notice.getRevision(), coordinatorNanos));

@@ -16,6 +16,9 @@ public sealed interface Event {
   /** The digest of a {@link Write} that deletes an existing record. Its outcome must be known. */
   long DELETED_DIGEST = Long.MIN_VALUE;
 
+  /** The digest of a {@link Notice} that carries no value. */
+  long NO_DIGEST = Long.MIN_VALUE;
+
   /** An event that concerns one fact. */
   sealed interface FactEvent extends Event {
     int fact();
@@ -43,7 +46,9 @@ public sealed interface Event {
   enum NoticeKind {
     CHANGED,
     UNCHANGED,
-    DELETED
+    DELETED,
+    /** The first failure after a commit. */
+    WITHDRAWN
   }
 
   enum AttemptOutcome {
@@ -121,6 +126,7 @@ public sealed interface Event {
    * @param knownRevision the newest acknowledged revision that the process knew of at the start, or
    *     0; only needed if the writer is on another clock
    * @param knownVersion likewise, the version of the newest notice of this fact
+   * @param snapshotRevision the revision that a consistent lookup returned, or 0
    */
   record Lookup(
       int fact,
@@ -131,8 +137,46 @@ public sealed interface Event {
       long version,
       long digest,
       long knownRevision,
-      long knownVersion)
-      implements FactEvent {}
+      long knownVersion,
+      long snapshotRevision)
+      implements FactEvent {
+    public Lookup(
+        int fact,
+        int node,
+        long startNanos,
+        long endNanos,
+        Status status,
+        long version,
+        long digest,
+        long knownRevision,
+        long knownVersion) {
+      this(
+          fact,
+          node,
+          startNanos,
+          endNanos,
+          status,
+          version,
+          digest,
+          knownRevision,
+          knownVersion,
+          0);
+    }
+
+    public Lookup withSnapshotRevision(long revision) {
+      return new Lookup(
+          fact,
+          node,
+          startNanos,
+          endNanos,
+          status,
+          version,
+          digest,
+          knownRevision,
+          knownVersion,
+          revision);
+    }
+  }
 
   /** A value that a function read. The version may be {@link #UNKNOWN_VERSION}. */
   record Input(boolean isFact, int id, long version, long digest) {}
@@ -173,8 +217,19 @@ public sealed interface Event {
 
   /** A delivered notice. The subscriber must flush its history before it acknowledges. */
   record Notice(
-      int fact, int subscriber, long receiveNanos, long version, long revision, NoticeKind kind)
-      implements FactEvent {}
+      int fact,
+      int subscriber,
+      long receiveNanos,
+      long version,
+      long revision,
+      NoticeKind kind,
+      long digest)
+      implements FactEvent {
+    public Notice(
+        int fact, int subscriber, long receiveNanos, long version, long revision, NoticeKind kind) {
+      this(fact, subscriber, receiveNanos, version, revision, kind, NO_DIGEST);
+    }
+  }
 
   /**
    * An acknowledged delete of a fact, and the call that then created it again. The delete must also

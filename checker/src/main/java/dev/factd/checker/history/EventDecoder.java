@@ -40,7 +40,13 @@ final class EventDecoder {
       case Format.ATTEMPT -> readAttempt(id);
       case Format.NOTICE ->
           new Event.Notice(
-              id, readInt(), readTime(), readLong(), readLong(), NOTICE_KINDS[readInt()]);
+              id,
+              readInt(),
+              readTime(),
+              readLong(),
+              readLong(),
+              NOTICE_KINDS[readInt()],
+              readLong() ^ Event.NO_DIGEST);
       case Format.DELETION ->
           new Event.Deletion(
               id, readLong(), readTime(), readEnd(), readTime(), readEnd(), readInt() != 0);
@@ -81,6 +87,7 @@ final class EventDecoder {
         STATUSES[readInt()],
         readLong(),
         readDigest(),
+        readLong(),
         readLong(),
         readLong());
   }

@@ -151,6 +151,7 @@ public final class HistoryWriter implements AutoCloseable {
     putValue(lookup.version(), lookup.digest());
     putNumber(lookup.knownRevision());
     putNumber(lookup.knownVersion());
+    putNumber(lookup.snapshotRevision());
   }
 
   private void putNotice(Event.Notice notice) {
@@ -160,6 +161,8 @@ public final class HistoryWriter implements AutoCloseable {
     putNumber(notice.version());
     putNumber(notice.revision());
     putEnum(notice.kind());
+    // One byte for a notice without a value.
+    putNumber(notice.digest() ^ Event.NO_DIGEST);
   }
 
   private void putDeletion(Event.Deletion deletion) {
