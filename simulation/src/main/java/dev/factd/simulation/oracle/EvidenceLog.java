@@ -95,7 +95,8 @@ final class EvidenceLog {
         entry.isDecided = true;
         entry.candidateValues.clear();
         entry.candidateValues.add(value);
-      } else if (!entry.isDecided) {
+      } else if (!entry.isDecided && !(change.hasPut() && write.request.getChangesCount() == 1)) {
+        // is_overwritten does not say which change lost, unless the write has only one.
         entry.candidateValues.add(value);
       }
     }
