@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>dev.factd</groupId>
+      <artifactId>factd-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
       <artifactId>factd-bench</artifactId>
     </dependency>
     <dependency>

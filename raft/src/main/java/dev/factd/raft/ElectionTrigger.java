@@ -13,8 +13,10 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Decides when a follower asks for pre-votes. SOFAJRaft's own timer notices a silent leader only
  * after one to two timeouts. An early pre-vote is harmless: it fails while a majority hears the
- * leader, or has a more recent log. Timeouts count ticks, so a pause of this process does not
- * expire them. Runs on the group thread.
+ * leader, or has a more recent log. The transport notices a node that is paused or has lost power
+ * after 250 ms, for all its groups; the longer timeout here covers a single replica that has
+ * stopped. Timeouts count ticks, so a pause of this process does not expire them. Runs on the group
+ * thread.
  */
 final class ElectionTrigger {
   static final int TICK_MILLIS = 50;
@@ -43,6 +45,7 @@ final class ElectionTrigger {
   private int leaderId = NO_LEADER;
   private int remainingTicks;
   private boolean isFirstFailoverAttempt;
+  private boolean isLeaderSuspected;
 
   /** Counts the messages from leaders and candidates. A change cancels a scheduled campaign. */
   private long contactCount;
@@ -68,6 +71,8 @@ final class ElectionTrigger {
       leaderId = NO_LEADER;
       isFirstFailoverAttempt = false;
       remainingTicks = TIMEOUT_TICKS;
+    } else if (leaderId != NO_LEADER && !isLeaderSuspected && channel.isSilent(leaderId)) {
+      startFailover();
     } else if (rejoin.mayCampaign() && --remainingTicks <= 0) {
       isFirstFailoverAttempt = false;
       remainingTicks = ThreadLocalRandom.current().nextInt(1, 4);
@@ -78,6 +83,7 @@ final class ElectionTrigger {
 
   void onLeaderContact(int senderId) {
     leaderId = senderId;
+    isLeaderSuspected = false;
     if (channel.isConnected(senderId)) {
       endedNodeIds.remove(senderId);
     }
@@ -124,11 +130,16 @@ final class ElectionTrigger {
   void onProcessEnded(int endedNodeId) {
     endedNodeIds.add(endedNodeId);
     if (endedNodeId == leaderId) {
-      isFirstFailoverAttempt = true;
-      node.expireLeader();
-      remainingTicks = ThreadLocalRandom.current().nextInt(2, 4);
-      scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
+      startFailover();
     }
+  }
+
+  private void startFailover() {
+    isLeaderSuspected = true;
+    isFirstFailoverAttempt = true;
+    node.expireLeader();
+    remainingTicks = ThreadLocalRandom.current().nextInt(2, 4);
+    scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
   }
 
   private void postponeCampaign(int tickCount) {

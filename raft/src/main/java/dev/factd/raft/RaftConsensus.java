@@ -147,6 +147,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     }
   }
 
+  /** Returns how long the oldest unfinished sync of a log has been running, or 0. */
+  public long getSyncWaitNanos() {
+    return groups.values().stream().mapToLong(RaftGroup::getSyncWaitNanos).max().orElse(0);
+  }
+
   /** Drops all later messages from these nodes, which are no longer members of any group. */
   public void setIgnoredNodeIds(Set<Integer> nodeIds) {
     ignoredNodeIds = Set.copyOf(nodeIds);

@@ -89,6 +89,11 @@ final class RaftGroup implements ConsensusGroup {
     return true;
   }
 
+  long getSyncWaitNanos() {
+    Replica openReplica = replica;
+    return openReplica == null ? 0 : openReplica.getSyncWaitNanos();
+  }
+
   void onPeerDisconnected(int nodeId) {
     runOnReplica(target -> target.onPeerDisconnected(nodeId));
   }

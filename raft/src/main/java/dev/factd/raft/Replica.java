@@ -164,6 +164,11 @@ final class Replica {
   }
 
   /** Any thread may call it. */
+  long getSyncWaitNanos() {
+    return disk.getLogSyncWaitNanos();
+  }
+
+  /** Any thread may call it. */
   long getVotingTerm() {
     return delivery.isCaughtUp()
         ? Math.max(storage.terms().getTerm(), requests.getAcceptedTerm())

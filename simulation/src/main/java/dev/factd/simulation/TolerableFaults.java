@@ -82,6 +82,9 @@ final class TolerableFaults {
   }
 
   private void cutLink(int firstId, int secondId) {
+    if (cluster.getMemberIds().size() < 3) {
+      return; // Without a third node, a cut link is a partition.
+    }
     boolean isTwoWay = scheduler.drawBoolean(0.5);
     scheduler.trace(
         () -> "the link " + firstId + (isTwoWay ? " <-> " : " -> ") + secondId + " is cut");

@@ -49,6 +49,10 @@ final class FrameRouter implements RouteTable.Links {
     return peers.getPeer(targetId) != null && peers.isConnected(routes.selectNextHop(targetId));
   }
 
+  boolean isSilent(int targetId) {
+    return routes.isSilent(targetId);
+  }
+
   void sendFrame(int targetId, Lane lane, Frame frame) {
     if (peers.getPeer(targetId) != null) {
       sendThrough(routes.selectNextHop(targetId), targetId, lane, frame);

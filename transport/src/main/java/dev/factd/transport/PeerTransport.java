@@ -135,6 +135,11 @@ public final class PeerTransport implements Closeable {
     return router.isRouteConnected(nodeId);
   }
 
+  /** See {@link RouteTable#isSilent}. I/O threads answer probes, so load does not cause silence. */
+  public boolean isSilent(int nodeId) {
+    return router.isSilent(nodeId);
+  }
+
   /**
    * Sends a message to another node without blocking. Messages on one lane to one peer stay in
    * order while the connection and the route last. The message is dropped if the lane is

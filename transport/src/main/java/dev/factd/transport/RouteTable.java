@@ -16,19 +16,22 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>It performs no I/O and reads no clock, so the simulation runs it too. Thread-safe.
  */
 public final class RouteTable {
-  public static final long TICK_MILLIS = 100;
+  public static final long TICK_MILLIS = 50;
 
   /** Probing starts after this many ticks with a message to the peer and none from it. */
   private static final int MAX_UNANSWERED_TICKS = 2;
 
   /** Probing continues for this long after the last reason for it. */
-  private static final int PROBING_TICKS = 10;
+  private static final int PROBING_TICKS = 20;
 
   /** A path is replaced by one that has answered a probe this many ticks newer. */
-  private static final int MIN_LEAD_TICKS = 2;
+  private static final int MIN_LEAD_TICKS = 3;
 
   /** The direct link is used again after it has kept up with the relay for this long. */
-  private static final int RECOVERY_TICKS = 10;
+  private static final int RECOVERY_TICKS = 20;
+
+  /** A peer counts as failed after this many ticks of use without a message on any path. */
+  private static final int MAX_SILENT_TICKS = 5;
 
   private static final int RELAYS_PER_PROBE = 2;
 
@@ -61,6 +64,16 @@ public final class RouteTable {
     return route.nextHopId;
   }
 
+  /**
+   * Returns whether {@code targetId} has answered on no path for 250 ms of use. The call counts as
+   * a use, so a caller that repeats it in every tick has the peer probed whenever that is silent.
+   */
+  public boolean isSilent(int targetId) {
+    Route route = getRoute(targetId);
+    route.hasSent = true;
+    return route.silentTickCount >= MAX_SILENT_TICKS && !route.hasReceived;
+  }
+
   /** Call for each message that arrives on the direct link from {@code senderId}. */
   public void recordDirectMessage(int senderId) {
     getRoute(senderId).hasReceived = true;
@@ -69,6 +82,7 @@ public final class RouteTable {
   /** Handles a probe from {@code originId}, which {@code previousHopId} has sent or forwarded. */
   public synchronized void receiveProbe(int originId, int previousHopId, Probe probe) {
     Route route = getRoute(originId);
+    route.silentTickCount = 0;
     if (probe.isReply()) {
       route.answeredTicks.merge(previousHopId, probe.tick(), Math::max);
     } else {
@@ -97,6 +111,8 @@ public final class RouteTable {
     volatile boolean hasSent;
     volatile boolean hasReceived;
     boolean hasReceivedRelayedProbe;
+    volatile int silentTickCount;
+    // Like silentTickCount, but for the direct link alone.
     int unansweredTickCount;
     int remainingProbingTicks;
     long firstProbeTick;
@@ -113,6 +129,8 @@ public final class RouteTable {
         evaluateReplies();
       }
       unansweredTickCount = hasReceived ? 0 : unansweredTickCount + (hasSent ? 1 : 0);
+      int silentTicks = hasReceived ? 0 : silentTickCount + (hasSent ? 1 : 0);
+      silentTickCount = silentTicks;
       if (hasReceivedRelayedProbe
           || (hasSent && (isRelayed() || unansweredTickCount >= MAX_UNANSWERED_TICKS))) {
         if (remainingProbingTicks == 0) {

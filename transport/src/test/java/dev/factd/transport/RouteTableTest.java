@@ -30,12 +30,12 @@ final class RouteTableTest {
   @Test
   void relaysWhileALinkIsBrokenInBothDirections() {
     isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
-    runTicks(4);
+    runTicks(5);
     assertThat(runTicks(100)).isZero();
     assertThat(routeChangeCount).isEqualTo(2);
 
     isLinkBroken = (_, _) -> false;
-    assertThat(runTicks(15)).isZero();
+    assertThat(runTicks(25)).isZero();
     probeCount = 0;
     runTicks(20);
 
@@ -47,9 +47,19 @@ final class RouteTableTest {
   @Test
   void relaysWhileALinkIsBrokenInOneDirection() {
     isLinkBroken = (senderId, receiverId) -> senderId == 0 && receiverId == 1;
-    runTicks(7);
+    runTicks(8);
 
     assertThat(runTicks(100)).isZero();
+  }
+
+  @Test
+  void peerBehindABrokenLinkIsNeverSilent() {
+    isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
+
+    for (int tick = 0; tick < 50; tick++) {
+      runTicks(1);
+      assertThat(tables.get(0).isSilent(1)).isFalse();
+    }
   }
 
   @Test
@@ -78,13 +88,18 @@ final class RouteTableTest {
   }
 
   @Test
-  void keepsTheDirectRouteToAFailedNode() {
+  void reportsAFailedNodeAndKeepsItsDirectRoute() {
     isLinkBroken = (senderId, _) -> senderId == 1;
+    runTicks(4);
+    assertThat(tables.get(0).isSilent(1)).isFalse();
+    runTicks(1);
+    assertThat(tables.get(0).isSilent(1)).isTrue();
     runTicks(50);
     isLinkBroken = (_, _) -> false;
 
     assertThat(runTicks(20)).isZero();
     assertThat(routeChangeCount).isZero();
+    assertThat(tables.get(0).isSilent(1)).isFalse();
   }
 
   /** Returns the number of messages that were lost. */

@@ -2,6 +2,7 @@ package dev.factd.core.api;
 
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
 
@@ -36,6 +37,14 @@ public interface Environment {
 
   /** Creates an empty log. A shard has two while it loads a snapshot. Any thread may call this. */
   NoticeLog createNoticeLog(int shard);
+
+  /** Returns how long the oldest unfinished sync of a log has been running, or 0. */
+  default long getSyncWaitNanos() {
+    return 0;
+  }
+
+  /** Reports that this node has become degraded, or has recovered. */
+  default void onDegradationChange(HealthReport report) {}
 
   /** Returns a seed that differs between runs of the node. */
   long getRandomSeed();

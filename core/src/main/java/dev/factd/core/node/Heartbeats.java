@@ -1,5 +1,7 @@
 package dev.factd.core.node;
 
+import dev.factd.core.health.HeartbeatGossip;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
@@ -14,18 +16,34 @@ final class Heartbeats {
   private final Member member;
   private final MessageRouter router;
   private final FailureDetector failureDetector;
+  private final HeartbeatGossip gossip;
 
-  Heartbeats(Member member, MessageRouter router, FailureDetector failureDetector) {
+  Heartbeats(
+      Member member, MessageRouter router, FailureDetector failureDetector, long randomSeed) {
     this.member = member;
     this.router = router;
     this.failureDetector = failureDetector;
+    this.gossip = new HeartbeatGossip(member.getConfig().nodeId(), randomSeed, router::sendMessage);
   }
 
-  void sendHeartbeat() {
+  void sendPeriodicHeartbeat() {
+    gossip.runRound(createMessage(), Layouts.listNodeIds(member.getLayout()));
+  }
+
+  /** Tells every node of a change at once. */
+  void broadcastHeartbeat() {
+    PeerMessage message = createMessage();
+    for (NodeInfo node : member.getLayout().getNodesList()) {
+      router.sendMessage(node.getId(), message);
+    }
+  }
+
+  private PeerMessage createMessage() {
     Heartbeat.Builder heartbeat =
         createHeartbeat()
             .setIsReady(member.isReady())
             .setMemoryShortage(member.findMemoryShortage())
+            .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision())
             .setLayoutGeneration(member.getLayout().getGeneration());
     addLeadership(heartbeat, member.root.getLeadership(), false);
@@ -35,35 +53,37 @@ final class Heartbeats {
     for (ShardReplica replica : member.shards.getReplicas()) {
       addLeadership(heartbeat, replica.getLeadership(), isBacklogFull);
     }
-    PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
-    for (NodeInfo node : member.getLayout().getNodesList()) {
-      router.sendMessage(node.getId(), message);
-    }
+    return gossip.createMessage(heartbeat);
   }
 
+  /** {@code senderId} is the origin of {@code heartbeat}, or has forwarded it. */
   void receiveHeartbeat(int senderId, Heartbeat heartbeat) {
+    int originId = heartbeat.getNodeId();
     if (!member.root.isOpen()) {
-      // Its generation of 0 asks for the layout.
-      router.sendMessage(
-          senderId, PeerMessage.newBuilder().setHeartbeat(createHeartbeat()).build());
+      if (originId == senderId) {
+        // A heartbeat with layout generation 0 asks its receiver for the layout.
+        router.sendMessage(senderId, gossip.createMessage(createHeartbeat()));
+      }
       return;
     }
-    if (!heartbeat.getIsReady()
+    if (!gossip.acceptHeartbeat(senderId, heartbeat)) {
+      return;
+    }
+    if (originId == senderId
+        && !heartbeat.getIsReady()
         && heartbeat.getLayoutGeneration() < member.getLayout().getGeneration()) {
       router.sendLayout(senderId);
     }
-    member.directory.recordHeartbeat(senderId, heartbeat);
-    member.memoryLimits.recordShortage(senderId, heartbeat.getMemoryShortage());
-    failureDetector.recordHeartbeat(senderId);
-    member.controller.recordHeartbeat(senderId, heartbeat);
+    member.memoryLimits.recordShortage(originId, heartbeat.getMemoryShortage());
+    member.directory.recordHeartbeat(originId, heartbeat);
+    failureDetector.recordHeartbeat(originId);
+    member.controller.recordHeartbeat(originId, heartbeat);
     member.root.learnStableRevision(heartbeat.getStableRevision());
   }
 
   private Heartbeat.Builder createHeartbeat() {
     List<Integer> voters = member.root.isCaughtUp() ? member.root.getMembers().voters() : List.of();
-    return Heartbeat.newBuilder()
-        .setSkipsReservedIndexes(true)
-        .setRootLog(RootLogReport.newBuilder().addAllVoters(voters));
+    return Heartbeat.newBuilder().setRootLog(RootLogReport.newBuilder().addAllVoters(voters));
   }
 
   private static void addLeadership(

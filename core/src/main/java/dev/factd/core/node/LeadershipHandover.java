@@ -1,61 +1,76 @@
 package dev.factd.core.node;
 
-import dev.factd.core.api.EventLoop;
-import dev.factd.core.root.LeaderDirectory;
-import dev.factd.core.root.RootReplica;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.Leadership;
-import java.util.List;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Transfers every leadership of a node that is about to stop. Runs on the node loop. */
+/**
+ * Transfers every leadership of a node that is degraded or about to stop. Runs on the node loop.
+ */
 final class LeadershipHandover {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final int nodeId;
-  private final EventLoop loop;
-  private final LeaderDirectory directory;
-  private final RootReplica root;
-  private final LocalShards shards;
-  private final CompletableFuture<Void> completion;
-  private boolean hasStartedTransfer;
+  private final Member member;
+  // By successor, the transfers of the current pass.
+  private final Map<Integer, Integer> transferCounts = new HashMap<>();
 
-  /** {@code completion} completes when this node leads no group that has another ready voter. */
-  LeadershipHandover(Member member, CompletableFuture<Void> completion) {
-    this.nodeId = member.getConfig().nodeId();
-    this.loop = member.loop;
-    this.directory = member.directory;
-    this.root = member.root;
-    this.shards = member.shards;
-    this.completion = completion;
+  LeadershipHandover(Member member) {
+    this.member = member;
   }
 
-  /** Repeats itself. The last pass gives the successors time to collect this node's vote. */
-  void transferLeaderships() {
-    hasStartedTransfer = false;
-    transferGroup(root.getLeadership(), voter -> root.getGroup().transferLeadership(voter));
-    for (ShardReplica replica : shards.getReplicas()) {
-      transferGroup(replica.getLeadership(), replica::transferLeadership);
-    }
-    loop.schedule(
+  /** Starts a transfer for each group that has another healthy voter. */
+  void transferToHealthyNodes() {
+    transferGroups(voter -> member.directory.getHealthyNanos(voter) >= 0);
+  }
+
+  /**
+   * Completes {@code completion} when this node leads no group that has another ready voter. The
+   * last pass gives the successors time to collect this node's vote.
+   */
+  void transferBeforeStop(CompletableFuture<Void> completion) {
+    transferGroups(voter -> member.directory.getReadyNanos(voter) >= 0);
+    member.loop.schedule(
         POLL_NANOS,
-        hasStartedTransfer ? this::transferLeaderships : () -> completion.complete(null));
+        transferCounts.isEmpty()
+            ? () -> completion.complete(null)
+            : () -> transferBeforeStop(completion));
   }
 
-  private void transferGroup(@Nullable Leadership leadership, IntConsumer transfer) {
+  private void transferGroups(IntPredicate isEligible) {
+    transferCounts.clear();
+    for (ShardReplica replica : member.shards.getReplicas()) {
+      transferGroup(replica.getLeadership(), isEligible, replica::transferLeadership);
+    }
+    transferGroup(
+        member.root.getLeadership(),
+        isEligible,
+        voter -> member.root.getGroup().transferLeadership(voter));
+  }
+
+  /** Selects the eligible voter that leads the fewest groups. */
+  private void transferGroup(
+      @Nullable Leadership leadership, IntPredicate isEligible, IntConsumer transfer) {
     if (leadership == null) {
       return;
     }
-    List<Integer> successors =
-        leadership.getVotersList().stream()
-            .filter(voter -> voter != nodeId && directory.getReadyNanos(voter) >= 0)
-            .toList();
-    if (!successors.isEmpty()) {
-      hasStartedTransfer = true;
-      transfer.accept(successors.get(leadership.getGroupId() % successors.size()));
-    }
+    leadership.getVotersList().stream()
+        .filter(voter -> voter != member.getConfig().nodeId() && isEligible.test(voter))
+        .min(
+            Comparator.comparingInt(
+                voter ->
+                    member.directory.getLeadershipCount(voter)
+                        + transferCounts.getOrDefault(voter, 0)))
+        .ifPresent(
+            successor -> {
+              transferCounts.merge(successor, 1, Integer::sum);
+              transfer.accept(successor);
+            });
   }
 }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Member implements ShardHost, RootListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int TICKS_PER_HEARTBEAT = 10;
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int TICKS_PER_BALANCING = 100;
 
   final LocalShards shards = new LocalShards();
@@ -52,6 +52,7 @@ final class Member implements ShardHost, RootListener {
   final MessageRouter router;
   final Heartbeats heartbeats;
   final MemoryLimits memoryLimits;
+  final HealthMonitor health;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -61,6 +62,7 @@ final class Member implements ShardHost, RootListener {
   private boolean hasOpenedShards;
   private boolean isStopping;
   private long tickCount;
+  private long nextHeartbeatNanos;
 
   Member(NodeConfig config, Environment environment, SplittableRandom random) {
     this.config = config;
@@ -82,7 +84,8 @@ final class Member implements ShardHost, RootListener {
             this);
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
     this.memoryLimits = new MemoryLimits(loop, root.getTable());
-    this.heartbeats = new Heartbeats(this, router, failureDetector);
+    this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
+    this.health = new HealthMonitor(this, environment, router);
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
@@ -108,6 +111,7 @@ final class Member implements ShardHost, RootListener {
   }
 
   void start() {
+    nextHeartbeatNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
     adoptLayout(layout);
     tick();
   }
@@ -115,8 +119,8 @@ final class Member implements ShardHost, RootListener {
   /** Reports this node as not ready, and hands over its leaderships. It goes on serving. */
   void prepareToStop(CompletableFuture<Void> completion) {
     isStopping = true;
-    heartbeats.sendHeartbeat();
-    new LeadershipHandover(this, completion).transferLeaderships();
+    heartbeats.broadcastHeartbeat();
+    new LeadershipHandover(this).transferBeforeStop(completion);
   }
 
   ClusterLayout getLayout() {
@@ -166,12 +170,17 @@ final class Member implements ShardHost, RootListener {
     if (!getBarrier().isHealthy()) {
       failureDetector.resetTimeouts();
     }
-    if (++tickCount % TICKS_PER_HEARTBEAT == 0) {
-      heartbeats.sendHeartbeat();
+    // Ticks are late on a node that lacks CPU time, but its heartbeats keep their rate.
+    long latenessNanos = loop.getNanoTime() - nextHeartbeatNanos;
+    if (latenessNanos >= 0) {
+      nextHeartbeatNanos +=
+          (latenessNanos / HEARTBEAT_INTERVAL_NANOS + 1) * HEARTBEAT_INTERVAL_NANOS;
+      health.tick();
+      heartbeats.sendPeriodicHeartbeat();
       controller.tick();
       replicas.advanceMoves();
     }
-    if (tickCount % TICKS_PER_BALANCING == 0) {
+    if (++tickCount % TICKS_PER_BALANCING == 0) {
       replicas.balanceLeaders();
     }
     loop.schedule(TICK_NANOS, this::tick);
@@ -239,7 +248,7 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void announceLeadership() {
-    loop.execute(heartbeats::sendHeartbeat);
+    loop.execute(heartbeats::broadcastHeartbeat);
   }
 
   @Override

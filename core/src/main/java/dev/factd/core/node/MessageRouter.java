@@ -40,7 +40,7 @@ final class MessageRouter {
       return;
     }
     if (Layouts.isFormerNode(member.getLayout(), senderId)) {
-      if (message.hasHeartbeat()) {
+      if (message.hasHeartbeat() || message.hasHeartbeatBatch()) {
         sendLayout(senderId);
       }
       return;
@@ -49,6 +49,15 @@ final class MessageRouter {
       case SYNC -> loop.execute(() -> member.root.receiveSync(senderId, message.getSync()));
       case HEARTBEAT ->
           loop.execute(() -> member.heartbeats.receiveHeartbeat(senderId, message.getHeartbeat()));
+      case HEARTBEAT_BATCH ->
+          loop.execute(
+              () ->
+                  message
+                      .getHeartbeatBatch()
+                      .getHeartbeatsList()
+                      .forEach(
+                          heartbeat -> member.heartbeats.receiveHeartbeat(senderId, heartbeat)));
+      case PING -> member.health.roundTrips.receivePing(senderId, message.getPing());
       case LAYOUT -> loop.execute(() -> member.receiveLayout(message.getLayout()));
       case MEMBERSHIP_CHANGE ->
           loop.execute(() -> member.controller.receiveRequest(message.getMembershipChange()));

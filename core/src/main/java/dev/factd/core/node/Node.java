@@ -278,7 +278,8 @@ public final class Node implements NodeApi {
 
   @Override
   public Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink) {
-    return new WorkStream(member.shards, member.loop, sink);
+    return member.health.workers.monitorStream(
+        sink, monitored -> new WorkStream(member.shards, member.loop, monitored));
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /** Makes this node's shard replicas, and the groups that it leads, follow the layout. Node loop. */
 final class ReplicaManager {
-  private static final long READY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long HEALTHY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final int nodeId;
   private final ShardHost host;
@@ -104,7 +104,7 @@ final class ReplicaManager {
     }
   }
 
-  /** Returns each shard's leadership to its preferred replica once that node is back. */
+  /** Returns each shard's leadership to its preferred replica once that node is healthy. */
   void balanceLeaders() {
     ClusterLayout layout = layoutSupplier.get();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
@@ -114,7 +114,7 @@ final class ReplicaManager {
           && preferred != nodeId
           && !Layouts.isMoving(layout.getShards(shard))
           && !layout.getLeavingNodesList().contains(preferred)
-          && directory.getReadyNanos(preferred) > READY_BEFORE_TRANSFER_NANOS) {
+          && directory.getHealthyNanos(preferred) > HEALTHY_BEFORE_TRANSFER_NANOS) {
         replica.transferLeadershipIfIdle(preferred);
       }
     }

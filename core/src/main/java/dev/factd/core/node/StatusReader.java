@@ -75,6 +75,7 @@ final class StatusReader {
                   NodeStatus.newBuilder()
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
+                      .setDegradation(member.health.getReport().getDegradation())
                       .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)
                       .setMemoryShortage(

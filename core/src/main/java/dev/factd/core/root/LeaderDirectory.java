@@ -1,8 +1,11 @@
 package dev.factd.core.root;
 
+import com.google.common.collect.Lists;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
+import dev.factd.protocol.Degradation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +28,15 @@ public final class LeaderDirectory {
   private record Leader(int nodeId, Leadership leadership) {}
 
   private static final class Peer {
-    long heardNanos;
+    Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+    long lastHeartbeatNanos;
     long readySinceNanos;
-    boolean isReady;
-    boolean skipsReservedIndexes;
+    long healthySinceNanos;
+
+    boolean isHealthy() {
+      return heartbeat.getIsReady()
+          && heartbeat.getHealth().getDegradation() == Degradation.DEGRADATION_NONE;
+    }
   }
 
   private final EventLoop loop;
@@ -66,29 +74,54 @@ public final class LeaderDirectory {
   /** Returns how long the node has been ready without interruption, or -1. */
   public long getReadyNanos(int nodeId) {
     Peer peer = peers.get(nodeId);
-    return peer == null || !peer.isReady ? -1 : loop.getNanoTime() - peer.readySinceNanos;
+    return peer == null || !peer.heartbeat.getIsReady()
+        ? -1
+        : loop.getNanoTime() - peer.readySinceNanos;
   }
 
-  /** False while a node of 0.1.0 runs, whose reads and notices could have a reserved index. */
-  boolean mayReserveIndex() {
-    return peers.values().stream().allMatch(peer -> peer.skipsReservedIndexes);
+  /** Returns how long the node has been ready and not degraded without interruption, or -1. */
+  public long getHealthyNanos(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null || !peer.isHealthy() ? -1 : loop.getNanoTime() - peer.healthySinceNanos;
+  }
+
+  public int getLeadershipCount(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? 0 : peer.heartbeat.getLeadershipsCount();
+  }
+
+  /** Returns the nodes with a recent heartbeat, in ascending order. */
+  public List<Integer> listLiveNodeIds() {
+    return peers.keySet().stream().sorted().toList();
+  }
+
+  /** Returns the reports of the ready nodes. */
+  public List<HealthReport> listHealthReports() {
+    return peers.values().stream()
+        .map(peer -> peer.heartbeat)
+        .filter(Heartbeat::getIsReady)
+        .map(Heartbeat::getHealth)
+        .toList();
   }
 
   public void recordHeartbeat(int nodeId, Heartbeat heartbeat) {
     Peer peer = peers.computeIfAbsent(nodeId, _ -> new Peer());
-    peer.heardNanos = loop.getNanoTime();
-    if (!peer.isReady) {
-      peer.readySinceNanos = peer.heardNanos;
+    peer.lastHeartbeatNanos = loop.getNanoTime();
+    if (!peer.heartbeat.getIsReady()) {
+      peer.readySinceNanos = peer.lastHeartbeatNanos;
     }
-    peer.isReady = heartbeat.getIsReady();
-    peer.skipsReservedIndexes = heartbeat.getSkipsReservedIndexes();
+    if (!peer.isHealthy()) {
+      peer.healthySinceNanos = peer.lastHeartbeatNanos;
+    }
     List<Integer> ledGroups =
-        heartbeat.getLeadershipsList().stream().map(Leadership::getGroupId).toList();
-    leaders
-        .values()
-        .removeIf(
-            leader ->
-                leader.nodeId() == nodeId && !ledGroups.contains(leader.leadership().getGroupId()));
+        Lists.transform(heartbeat.getLeadershipsList(), Leadership::getGroupId);
+    for (Leadership previous : peer.heartbeat.getLeadershipsList()) {
+      if (!ledGroups.contains(previous.getGroupId())
+          && getLeaderId(previous.getGroupId()) == nodeId) {
+        leaders.remove(previous.getGroupId());
+      }
+    }
+    peer.heartbeat = heartbeat;
     for (Leadership leadership : heartbeat.getLeadershipsList()) {
       Leadership known = getLeadership(leadership.getGroupId());
       if (known == null || leadership.getTerm() >= known.getTerm()) {
@@ -103,7 +136,7 @@ public final class LeaderDirectory {
   /** Forgets the claims of silent nodes. */
   public void tick() {
     long now = loop.getNanoTime();
-    if (peers.values().removeIf(peer -> now - peer.heardNanos > TIMEOUT_NANOS)) {
+    if (peers.values().removeIf(peer -> now - peer.lastHeartbeatNanos > TIMEOUT_NANOS)) {
       leaders.values().removeIf(leader -> !peers.containsKey(leader.nodeId()));
     }
   }

@@ -26,7 +26,6 @@ final class RootLeader {
   private final EventLoop loop;
   private final Pacing pacing;
   private final CoalescedTask flush;
-  private final LeaderDirectory directory;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
@@ -39,14 +38,7 @@ final class RootLeader {
   private long flushedNanos;
   private boolean isStopped;
 
-  RootLeader(
-      long term,
-      ConsensusGroup group,
-      EventLoop loop,
-      RootState state,
-      Pacing pacing,
-      LeaderDirectory directory) {
-    this.directory = directory;
+  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state, Pacing pacing) {
     this.pacing = pacing;
     this.flushedNanos = loop.getNanoTime();
     this.term = term;
@@ -137,7 +129,7 @@ final class RootLeader {
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
-    if (hasRepeatedEvidenceKey(entry.getWritesList()) && directory.mayReserveIndex()) {
+    if (hasRepeatedEvidenceKey(entry.getWritesList())) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
       // that reported it could replace that value unread, by compare-and-set.
       appendEntry(RESERVATION);

@@ -221,8 +221,10 @@ public final class RootReplica implements StateMachine {
   }
 
   public void learnStableRevision(long revision) {
-    feed.learnStableRevision(revision);
-    exchange.advance();
+    if (revision > state.table.getRevision()) {
+      feed.learnStableRevision(revision);
+      exchange.advance();
+    }
   }
 
   private void applyStable(long revision, RootEntry entry) {
@@ -306,7 +308,7 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), directory);
+    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing());
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     if (state.layout.getGeneration() == 0) {

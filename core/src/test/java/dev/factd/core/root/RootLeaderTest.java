@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.ConsensusGroup;
-import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
@@ -18,14 +17,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RootLeaderTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
 
   private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
-  private final LeaderDirectory directory = new LeaderDirectory(new StoppedLoop());
+
   private final RootLeader leader =
       new RootLeader(
           1,
@@ -34,8 +31,7 @@ class RootLeaderTest {
               (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1])),
           new StoppedLoop(),
           new RootState(new EvidenceTable()),
-          new Pacing(),
-          directory);
+          new Pacing());
 
   @Test
   void writesPastTheQueueLimitAreAppendedOnlyWhenTheirOriginRepeatsThem() throws IOException {
@@ -51,18 +47,14 @@ class RootLeaderTest {
     assertThat(commitEntries()).isEqualTo(writes.size() - firstCount);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void indexIsReservedOnlyIfEveryNodeSkipsIt(boolean isUpgraded) throws IOException {
-    directory.recordHeartbeat(
-        1, Heartbeat.newBuilder().setSkipsReservedIndexes(isUpgraded).build());
+  @Test
+  void entryWithTwoWritesOfAKeyReservesAnIndex() throws IOException {
     // The last two wait for the entries in flight, and then share one.
     LongStream.range(0, 6).forEach(sequence -> leader.submitWrite(createWrite(sequence, "rate")));
 
     leader.onEntryCommitted(uncommittedPayloads.remove().length);
 
-    assertThat(uncommittedPayloads.stream().anyMatch(RootLeader::isReservedIndex))
-        .isEqualTo(isUpgraded);
+    assertThat(uncommittedPayloads.stream().anyMatch(RootLeader::isReservedIndex)).isTrue();
     assertThat(commitEntries()).isEqualTo(5);
   }
 

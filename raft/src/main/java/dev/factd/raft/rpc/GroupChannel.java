@@ -59,6 +59,10 @@ public final class GroupChannel {
     return transport.isConnected(nodeId);
   }
 
+  public boolean isSilent(int nodeId) {
+    return transport.isSilent(nodeId);
+  }
+
   public int getNodeCount() {
     return transport.getNodeCount();
   }
@@ -160,7 +164,11 @@ public final class GroupChannel {
                     && call.nodeId == expired.nodeId
                     && call.requestType == expired.requestType) {
                   failCall(
-                      callId, new InvokeTimeoutException("node " + call.nodeId + " is silent"));
+                      callId,
+                      new InvokeTimeoutException(
+                          "node "
+                              + call.nodeId
+                              + " did not answer before the timeout of the call"));
                 }
               });
         });

@@ -26,6 +26,8 @@ public class Disk {
 
   private final BooleanSupplier isFull;
   private final Consumer<Throwable> errorHandler;
+  private volatile long logSyncStartNanos;
+  private volatile boolean isSyncingLog;
 
   /** Writes fail while {@code isFull} returns true. */
   public Disk(BooleanSupplier isFull, Consumer<Throwable> errorHandler) {
@@ -58,6 +60,22 @@ public class Disk {
     checkSpace(file);
     for (long position = offset; data.hasRemaining(); ) {
       position += channel.write(data, position);
+    }
+  }
+
+  /** Returns how long the log's current sync has been running, or 0. */
+  public long getLogSyncWaitNanos() {
+    return isSyncingLog ? Math.max(0, System.nanoTime() - logSyncStartNanos) : 0;
+  }
+
+  /** Like {@link #syncData}. One thread at a time calls it. */
+  void syncLog(Path file, FileChannel channel) throws IOException {
+    logSyncStartNanos = System.nanoTime();
+    isSyncingLog = true;
+    try {
+      syncData(file, channel);
+    } finally {
+      isSyncingLog = false;
     }
   }
 

@@ -218,7 +218,7 @@ final class Segment implements Closeable {
   }
 
   private void syncAndMark() throws IOException {
-    disk.syncData(file, channel);
+    disk.syncLog(file, channel);
     writeAtEnd(ByteBuffer.allocate(Long.BYTES).putLong(0, salt ^ endOffset));
   }
 

@@ -11,7 +11,9 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.transport.Lane;
@@ -22,9 +24,13 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real threads, network and disk behind a node's state machines. Thread-safe. */
 public final class ServerEnvironment implements Environment {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerEnvironment.class);
+
   /** Larger messages use the bulk lane, so that they cannot delay votes and heartbeats. */
   private static final int MAX_CONTROL_MESSAGE_BYTES = 64 << 10;
 
@@ -142,6 +148,25 @@ public final class ServerEnvironment implements Environment {
             "notices-" + shard + "-" + noticeLogCount.getAndIncrement(),
             FileNoticeLog.DEFAULT_SEGMENT_BYTES),
         BufferedNoticeLog.DEFAULT_BUFFER_BYTES);
+  }
+
+  @Override
+  public long getSyncWaitNanos() {
+    return consensus.getSyncWaitNanos();
+  }
+
+  @Override
+  public void onDegradationChange(HealthReport report) {
+    if (report.getDegradation() == Degradation.DEGRADATION_NONE) {
+      LOG.info("This node is healthy again, and accepts leaderships");
+    } else {
+      LOG.warn(
+          "This node hands over its leaderships because of {}: round trip {} us, log sync {} us, {} workers",
+          report.getDegradation(),
+          report.getRoundTripMicros(),
+          report.getSyncMicros(),
+          report.getWorkerCount());
+    }
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
         new SimulatedProcess(cluster.getScheduler(), "node " + nodeId, settings.maxClockDrift());
     nodeLoop = process.createLoop("node loop");
     connectionLoop = process.createLoop("connection loop");
+    cluster.getNetwork().attachNode(nodeId, connectionLoop);
     shardLoops =
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))

@@ -3,15 +3,22 @@ package dev.factd.simulation.runtime;
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
+import dev.factd.core.api.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Carries messages between nodes, with delay, loss, duplication, reordering and partitions. */
 public final class Network {
   /** The channel of core's peer messages. The channel of a consensus message is its group id. */
   public static final int PEER_CHANNEL = -1;
+
+  /** The channel of the probes with which nodes find a route around a broken link. */
+  static final int PROBE_CHANNEL = -2;
 
   /** Selects messages. */
   public interface Filter {
@@ -36,6 +43,7 @@ public final class Network {
   private Filter dropFilter = Filter.NONE;
   private Filter holdFilter = Filter.NONE;
   private long dropFilterTimeNanos;
+  private final Map<Integer, NodeRouter> routers = new TreeMap<>();
 
   public Network(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -92,10 +100,30 @@ public final class Network {
             + scheduler.drawExponential(quality.meanDelayNanos);
   }
 
+  /** Starts the routing of a new run of a node, on {@code loop}. */
+  public void attachNode(int nodeId, EventLoop loop) {
+    NodeRouter router = new NodeRouter(this, nodeId, loop);
+    routers.put(nodeId, router);
+    router.repeatTicks();
+  }
+
+  NodeRouter getRouter(int nodeId) {
+    return Objects.requireNonNull(routers.get(nodeId));
+  }
+
+  Set<Integer> listNodeIds() {
+    return routers.keySet();
+  }
+
   /** Runs {@code delivery} zero or more times. */
   public void sendMessage(int senderId, int receiverId, int channel, Runnable delivery) {
+    getRouter(senderId).sendMessage(receiverId, channel, delivery);
+  }
+
+  /** Filters and faults apply to each link of a relayed message. */
+  void sendOnLink(int senderId, int receiverId, int channel, Runnable delivery) {
     if (holdFilter.matches(senderId, receiverId, channel)) {
-      heldMessages.add(() -> sendMessage(senderId, receiverId, channel, delivery));
+      heldMessages.add(() -> sendOnLink(senderId, receiverId, channel, delivery));
       return;
     }
     if (dropFilter.matches(senderId, receiverId, channel)

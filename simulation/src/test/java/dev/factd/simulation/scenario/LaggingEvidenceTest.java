@@ -158,6 +158,9 @@ class LaggingEvidenceTest {
         context.defineFact("quote/" + index, Key.ofEvidence("rate"));
         deletes.addChanges(Change.newBuilder().setDeleteFact("quote/" + index));
       }
+      // A further attempt of the last define may still be in flight, and would create the fact
+      // again.
+      context.runFor(100);
       pauseShardLeader(context);
       context.waitFor(context.getApi(0).write(context.writer.assignWriteId(deletes)));
 

@@ -37,7 +37,7 @@ class VoterChangeTest {
           (_, receiverId, channel) -> channel == groupId && receiverId != 0);
       context.waitUntil(() -> hasJointEntry.test(outgoing));
       // It can win the election only with the entries that follow the joint entry too.
-      context.runFor(200);
+      context.runFor(600);
       dropGroupMessages(context, groupId, 20);
       // It leads in the joint configuration, and nobody receives the entry that ends it.
       outgoing.startElection();

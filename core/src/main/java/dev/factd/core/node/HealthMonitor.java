@@ -1,0 +1,60 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Environment;
+import dev.factd.core.health.DegradationPolicy;
+import dev.factd.core.health.MovingAverage;
+import dev.factd.core.health.RoundTripMonitor;
+import dev.factd.core.health.WorkerReachability;
+import dev.factd.core.wire.HealthReport;
+import dev.factd.protocol.Degradation;
+import java.util.List;
+
+/**
+ * Measures this node's health, and hands over its leaderships while it is degraded. Runs on the
+ * node loop.
+ */
+final class HealthMonitor {
+  final RoundTripMonitor roundTrips;
+  final WorkerReachability workers;
+
+  private final Member member;
+  private final Environment environment;
+  private final MovingAverage syncWait = new MovingAverage();
+  private final DegradationPolicy policy = new DegradationPolicy();
+  private HealthReport report = HealthReport.getDefaultInstance();
+
+  HealthMonitor(Member member, Environment environment, MessageRouter router) {
+    this.member = member;
+    this.environment = environment;
+    this.roundTrips =
+        new RoundTripMonitor(
+            member.getConfig().nodeId(), member.loop::getNanoTime, router::sendMessage);
+    this.workers = new WorkerReachability(member.loop::getNanoTime);
+  }
+
+  HealthReport getReport() {
+    return report;
+  }
+
+  /** Call before each periodic heartbeat. */
+  void tick() {
+    roundTrips.sendPings(member.directory.listLiveNodeIds());
+    syncWait.addSample(environment.getSyncWaitNanos());
+    HealthReport.Builder measured =
+        HealthReport.newBuilder()
+            .setRoundTripMicros(roundTrips.computeObservedMicros())
+            .setSyncMicros(syncWait.getMeanMicros())
+            .setWorkerCount(workers.countReachableWorkers());
+    // A node that is still starting is not compared with the others.
+    policy.recordReports(
+        measured.build(), member.isReady() ? member.directory.listHealthReports() : List.of());
+    Degradation previous = report.getDegradation();
+    report = measured.setDegradation(policy.getDegradation()).build();
+    if (report.getDegradation() != previous) {
+      environment.onDegradationChange(report);
+    }
+    if (report.getDegradation() != Degradation.DEGRADATION_NONE) {
+      new LeadershipHandover(member).transferToHealthyNodes();
+    }
+  }
+}

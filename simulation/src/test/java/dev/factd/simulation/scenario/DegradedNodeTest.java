@@ -1,0 +1,110 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.Degradation;
+import dev.factd.protocol.FactStatus;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.runtime.Network;
+import java.util.List;
+
+/** Faults that leave a node running, but slow or partly unreachable. */
+class DegradedNodeTest {
+  @SeededTest
+  void writesAndForwardedLookupsPassABrokenLinkWithoutAnElection(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      long term = context.getReplica(0, ROOT_GROUP).getVotingTerm();
+      context.network.dropMessages(
+          (senderId, receiverId, _) -> senderId == 0 && receiverId == SHARD_LEADER);
+
+      assertThat(context.lookupFact(0, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      context.runFor(10_000);
+      context.putEvidence("rate", 2);
+
+      assertThat(context.lookupFact(SHARD_LEADER, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      assertThat(context.getReplica(0, ROOT_GROUP).getVotingTerm()).isEqualTo(term);
+    }
+  }
+
+  @SeededTest
+  void slowNodeLosesItsLeadershipsAndRegainsItsShard(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.electLeader(SHARD_GROUP, 0);
+
+      throttleNode(context, 0, 2_500);
+
+      assertThat(context.getReplica(0, ROOT_GROUP).isLeader()).isFalse();
+      assertThat(context.getReplica(0, SHARD_GROUP).isLeader()).isFalse();
+      assertThat(context.getStatus(0).getDegradation())
+          .isEqualTo(Degradation.DEGRADATION_SLOW_RESPONSES);
+      context.waitUntil(context.getReplica(0, SHARD_GROUP)::isLeader);
+    }
+  }
+
+  @SeededTest
+  void leadershipsStayIfAllNodesAreSlow(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      long term = context.getReplica(0, ROOT_GROUP).getVotingTerm();
+
+      context.network.setQuality(new Network.Quality(40 * MILLISECOND, 0, 0, 0));
+      context.runFor(20_000);
+
+      assertThat(context.getReplica(0, ROOT_GROUP).getVotingTerm()).isEqualTo(term);
+    }
+  }
+
+  @SeededTest
+  void nodeWhoseWorkerDoesNotRespondHandsItsShardToANodeWithWorkers(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.electLeader(SHARD_GROUP, 0);
+      new ManualWorker(context, 0).stopHeartbeats();
+      List<ManualWorker> workers =
+          List.of(new ManualWorker(context, 1), new ManualWorker(context, 2));
+      context.runFor(5_000);
+      assertThat(context.getReplica(0, SHARD_GROUP).isLeader()).as("with an idle worker").isTrue();
+
+      context.defineFact("constant");
+      context.runFor(3_000);
+
+      assertThat(workers).anyMatch(ManualWorker::hasJob);
+    }
+  }
+
+  /** Starts three nodes that transfer leaderships. Node 0 leads the root group. */
+  private static TestCluster startCluster(long seed) {
+    TestCluster context =
+        new TestCluster(
+            seed,
+            new ClusterSettings(
+                3,
+                0,
+                3,
+                1,
+                1,
+                NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+                NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+                NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+                0,
+                new RaftSettings(SECOND, 5 * SECOND, 40, true)));
+    context.electLeader(ROOT_GROUP, 0);
+    return context;
+  }
+
+  /** Lets a node run for a fifth of the time. */
+  private static void throttleNode(TestCluster context, int nodeId, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 65) {
+      context.cluster.getNode(nodeId).getProcess().pause(52 * MILLISECOND);
+      context.runFor(65);
+    }
+  }
+}
