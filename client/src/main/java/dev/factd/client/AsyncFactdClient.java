@@ -1,5 +1,6 @@
 package dev.factd.client;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.factd.client.internal.Cluster;
@@ -19,6 +20,8 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
@@ -39,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
@@ -203,6 +207,31 @@ public final class AsyncFactdClient {
   /** Looks up facts independently, with a wait time or their stale values. */
   public CompletableFuture<List<LookupResult>> lookupAll(List<String> keys, LookupOptions options) {
     return bulkCalls.lookupAll(keys, options, timeoutNanos);
+  }
+
+  /** Looks up at most 16,384 facts. All VALID results hold at the response's revision. */
+  public CompletableFuture<LookupResponse> lookupConsistent(
+      List<String> keys, LookupOptions options) {
+    PermanentException error = Failures.validateKeys(keys);
+    if (error != null) {
+      return CompletableFuture.failedFuture(error);
+    }
+    LookupRequest request =
+        LookupRequest.newBuilder()
+            .addAllKeys(keys)
+            .setWaitMs(options.waitMillis())
+            .setIncludeStaleValue(options.includeStaleValue())
+            .setIsConsistent(true)
+            .build();
+    long startNanos = System.nanoTime();
+    return unaryCalls.submitRead(
+        FactdGrpc.getLookupMethod(),
+        request,
+        first ->
+            first.toBuilder()
+                .setWaitMs(options.subtractWait(System.nanoTime() - startNanos).waitMillis())
+                .build(),
+        LongMath.saturatedAdd(timeoutNanos, TimeUnit.MILLISECONDS.toNanos(options.waitMillis())));
   }
 
   /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */

@@ -8,6 +8,7 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
@@ -172,6 +173,11 @@ public final class FactdClient implements AutoCloseable {
   /** Looks up facts independently, with a wait time or their stale values. */
   public List<LookupResult> lookupAll(List<String> keys, LookupOptions options) {
     return cluster.await(() -> asyncClient.lookupAll(keys, options));
+  }
+
+  /** Looks up at most 16,384 facts. All VALID results hold at the response's revision. */
+  public LookupResponse lookupConsistent(List<String> keys, LookupOptions options) {
+    return cluster.await(() -> asyncClient.lookupConsistent(keys, options));
   }
 
   /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */

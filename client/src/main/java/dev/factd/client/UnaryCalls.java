@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Sends idempotent unary calls. Any thread may submit one. */
@@ -87,8 +88,18 @@ final class UnaryCalls {
 
   <Q extends Message, R> CompletableFuture<R> submitRead(
       MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+    return submitRead(method, request, UnaryOperator.identity(), timeoutNanos);
+  }
+
+  /** {@code requestUpdater} derives the request of each attempt from {@code request}. */
+  <Q extends Message, R> CompletableFuture<R> submitRead(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      UnaryOperator<Q> requestUpdater,
+      long timeoutNanos) {
     Sender sender =
-        (call, attempt, callback) -> sendRequest(attempt, method, request, callback::accept);
+        (call, attempt, callback) ->
+            sendRequest(attempt, method, requestUpdater.apply(request), callback::accept);
     return reads.submitCall(request, new UnaryCall(true, sender), timeoutNanos);
   }
 

@@ -8,10 +8,12 @@ import dev.factd.cli.common.LookupFormat;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,20 +33,38 @@ public final class LookupCommand extends ClientCommand {
   @Option(names = "--stale-value", description = "Show the last value of a STALE or FAILED fact.")
   private boolean includeStaleValue;
 
+  @Option(
+      names = "--consistent",
+      description = "Return VALID values that all hold at one revision, and show that revision.")
+  private boolean isConsistent;
+
   @Override
   protected int execute(FactdClient client) {
     if (wait.toMillis() > Limits.MAX_WAIT_MILLIS) {
       throw CommandException.createInvalidInput(
           "--wait must be at most " + Limits.MAX_WAIT_MILLIS / 1000 + "s");
     }
-    List<LookupResult> results =
-        client.lookupAll(keys, new LookupOptions((int) wait.toMillis(), includeStaleValue));
+    LookupOptions options = new LookupOptions((int) wait.toMillis(), includeStaleValue);
+    LookupResponse response =
+        isConsistent
+            ? client.lookupConsistent(keys, options)
+            : LookupResponse.newBuilder().addAllResults(client.lookupAll(keys, options)).build();
     int exitStatus = ExitStatus.OK;
     for (int i = 0; i < keys.size(); i++) {
       String key = keys.get(i);
-      LookupResult result = results.get(i);
-      printResult(
-          LookupFormat.formatText(key, result), () -> LookupFormat.toJsonObject(key, result));
+      LookupResult result = response.getResults(i);
+      String text = LookupFormat.formatText(key, result);
+      if (result.hasValidFromRevision()) {
+        printResult(
+            text + "  at revision " + response.getRevision(),
+            () -> {
+              Map<String, Object> object = LookupFormat.toJsonObject(key, result);
+              object.put("revision", response.getRevision());
+              return object;
+            });
+      } else {
+        printResult(text, () -> LookupFormat.toJsonObject(key, result));
+      }
       exitStatus = Math.max(exitStatus, getExitStatus(result));
     }
     return exitStatus;

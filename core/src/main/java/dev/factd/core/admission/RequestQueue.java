@@ -119,18 +119,7 @@ public final class RequestQueue {
   }
 
   private <T> void startRequest(Request<T> request, long endCost) {
-    var _ =
-        CompletableFuture.completedFuture(request.handler)
-            .thenCompose(Supplier::get)
-            .whenComplete(
-                (response, error) -> {
-                  advanceWindow(endCost);
-                  if (error == null) {
-                    request.result.complete(response);
-                  } else {
-                    request.result.completeExceptionally(error);
-                  }
-                });
+    Handlers.runHandler(request.handler, () -> advanceWindow(endCost), request.result);
   }
 
   /** The futures of handlers and probes complete on the loop. */

@@ -31,6 +31,7 @@ public final class ConsistentLookup {
         .apply(request)
         .thenComposeAsync(
             response -> {
+              response.getResultsList().forEach(ConsistentLookup::checkNotRefused);
               List<LookupResult> valid =
                   response.getResultsList().stream()
                       .filter(result -> result.getStatus() == FactStatus.FACT_STATUS_VALID)
@@ -43,6 +44,12 @@ public final class ConsistentLookup {
                   : lookup(createRetry(request, loop.getNanoTime() - startNanos), loop, attempt);
             },
             loop);
+  }
+
+  private static void checkNotRefused(LookupResult result) {
+    if (result.getStatus() == FactStatus.FACT_STATUS_REFUSED) {
+      throw new RequestException(result.getErrorCode(), result.getMessage());
+    }
   }
 
   private static LookupRequest createRetry(LookupRequest request, long elapsedNanos) {

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import com.google.protobuf.Message;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.admission.Admission;
+import dev.factd.core.admission.Handlers;
 import dev.factd.core.admission.RequestQueue;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.Environment;
@@ -46,7 +47,6 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -118,19 +118,7 @@ public final class Node implements NodeApi {
       return CompletableFuture.failedFuture(e);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    var _ =
-        CompletableFuture.completedFuture(handler)
-            .thenCompose(Supplier::get)
-            .whenComplete(
-                (response, error) -> {
-                  admission.release(amount);
-                  if (error == null) {
-                    result.complete(response);
-                  } else {
-                    result.completeExceptionally(
-                        error instanceof CompletionException ? error.getCause() : error);
-                  }
-                });
+    Handlers.runHandler(handler, () -> admission.release(amount), result);
     return result;
   }
 
