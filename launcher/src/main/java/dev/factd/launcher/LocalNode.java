@@ -164,6 +164,11 @@ public final class LocalNode {
     faultFile.setProperty("client_delay_ms", delayMillis);
   }
 
+  /** While true, the node forwards no message between two other nodes. */
+  public void setRelayDisabled(boolean isDisabled) throws IOException {
+    faultFile.setProperty("relay_disabled", isDisabled);
+  }
+
   /** Delays each disk sync. 0 ends the delay. */
   public void setSyncDelayMillis(int delayMillis) throws IOException {
     faultFile.setProperty("sync_delay_ms", delayMillis);

@@ -193,6 +193,7 @@ final class Server {
               faults -> {
                 droppedNodeIds = faults.droppedNodeIds();
                 transport.injectFaults(faults.droppedNodeIds(), faults.delayNanos());
+                transport.injectRelayFailure(faults.isRelayDisabled());
                 ClientDelay.injectDelay(faults.clientDelayNanos());
                 DurableFiles.injectSyncDelay(Duration.ofNanos(faults.syncDelayNanos()));
                 isDiskFull.set(faults.isDiskFull());

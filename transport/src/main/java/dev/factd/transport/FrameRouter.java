@@ -24,6 +24,7 @@ final class FrameRouter implements RouteTable.Links {
       new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
   private volatile Set<Integer> droppedNodeIds = Set.of();
   private volatile long delayNanos;
+  private volatile boolean isRelayDisabled;
 
   FrameRouter(TransportContext transport, PeerTable peers) {
     this.nodeId = transport.config().nodeId();
@@ -38,6 +39,10 @@ final class FrameRouter implements RouteTable.Links {
   void injectFaults(Set<Integer> droppedNodeIds, long delayNanos) {
     this.droppedNodeIds = Set.copyOf(droppedNodeIds);
     this.delayNanos = delayNanos;
+  }
+
+  void injectRelayFailure(boolean isDisabled) {
+    isRelayDisabled = isDisabled;
   }
 
   void tick() {
@@ -91,7 +96,7 @@ final class FrameRouter implements RouteTable.Links {
       return;
     }
     if (envelope.targetId() != nodeId) {
-      if (envelope.originId() == senderId) {
+      if (envelope.originId() == senderId && !isRelayDisabled) {
         sendOnLink(envelope.targetId(), hello.lane(), frame);
       }
     } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())) {

@@ -171,6 +171,11 @@ public final class PeerTransport implements Closeable {
     router.injectFaults(droppedNodeIds, delayNanos);
   }
 
+  /** Fault injection: while {@code isDisabled}, this node forwards no frame of another node. */
+  public void injectRelayFailure(boolean isDisabled) {
+    router.injectRelayFailure(isDisabled);
+  }
+
   /** Closes all sockets and waits for that. Must not be called from an event loop. */
   @Override
   public void close() {

@@ -1,6 +1,7 @@
 package dev.factd.bench.verify;
 
 import dev.factd.bench.control.Role;
+import dev.factd.bench.graph.Family;
 import dev.factd.bench.run.FaultDuration;
 import dev.factd.bench.run.Faults;
 import dev.factd.bench.run.GrayFaults;
@@ -32,6 +33,9 @@ final class FaultInjector {
   /** Covers the delivery of a signal and the messages that are in flight. */
   private static final Duration SIGNAL_DELAY = Duration.ofMillis(300);
 
+  /** Longer than an election. */
+  private static final int STALLED_SYNC_MILLIS = 4_000;
+
   private interface Damage {
     /** Returns false if the node had no file to damage. */
     boolean apply(Path dataDirectory) throws IOException;
@@ -62,6 +66,13 @@ final class FaultInjector {
           faults.injectNodeFault(NodeFault.Kind.ROLLBACK_NODE, nodeId, FaultDuration.of(duration));
       case PARTITION, ONE_WAY_PARTITION, CUT_LINK, ISOLATE_WORKERS, SLOW_NODE, BREAK_WORKERS ->
           injectTolerableFault(node, FaultDuration.of(duration.plusSeconds(1)));
+      case STALLED_DISK ->
+          faults
+              .getGrayFaults()
+              .slowNode(
+                  node,
+                  new Slowdown(0, STALLED_SYNC_MILLIS, 1),
+                  FaultDuration.of(duration.plusSeconds(1)));
       case SLOW_NETWORK -> delayMessages(node);
       case SLOW_ROOT_LEADER -> delayMessages(run.getCluster().findRootLeader().orElse(node));
       case DEPOSED_SHARD_LEADER -> {
@@ -189,8 +200,8 @@ final class FaultInjector {
   }
 
   /**
-   * Pauses the leader of a shard until it is replaced, and resumes it without its links to the
-   * other replicas, so that it cannot learn of its successor. It may still reach most root voters.
+   * Cuts the leader of a shard off from the other replicas during a storm, so that it cannot learn
+   * of its successor. It may still reach most root voters.
    */
   private boolean deposeShardLeader(LocalNode node) throws Exception {
     List<Integer> voters = run.getTopology().getRootVotersList();
@@ -204,6 +215,9 @@ final class FaultInjector {
     if (followerIds.isEmpty()) {
       return false;
     }
+    Family rates = run.getGraph().getFamily(VerifyWorkload.RATE);
+    run.getWriter().changeRecords(rates.listIds(), System.nanoTime()).join();
+    setRelaysDisabled(true);
     List<Future<?>> cuts = new ArrayList<>();
     for (int followerId : followerIds.get()) {
       cuts.add(
@@ -214,14 +228,20 @@ final class FaultInjector {
                       .getGrayFaults()
                       .cutLink(
                           List.of(node.getId(), followerId),
-                          FaultDuration.of(duration.plusSeconds(4)))));
+                          FaultDuration.of(duration.plusSeconds(1)))));
     }
-    faults.injectNodeFault(
-        NodeFault.Kind.PAUSE_NODE, node.getId(), FaultDuration.of(duration.plusSeconds(2)));
+
     for (Future<?> cut : cuts) {
       cut.get();
     }
+    setRelaysDisabled(false);
     return true;
+  }
+
+  private void setRelaysDisabled(boolean isDisabled) throws IOException {
+    for (LocalNode node : run.getCluster().getNodes()) {
+      node.setRelayDisabled(isDisabled);
+    }
   }
 
   private boolean fillDisk(LocalNode node) throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ enum FaultType {
   CUT_LINK(Scope.NODE),
   ISOLATE_WORKERS(Scope.NODE),
   SLOW_NODE(Scope.NODE),
+  STALLED_DISK(Scope.NODE),
   BREAK_WORKERS(Scope.NODE),
   FULL_DISK(Scope.NODE),
   WIPE_NODE(Scope.DISK),

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the commits that the SDK suppresses, each for a new fact. The server must reject every one,
@@ -60,7 +61,9 @@ final class LeaseProbe {
           for (Defect defect : Defect.values()) {
             String key = Workload.TRANSIENT_KEY_PREFIX + defect + "/" + round;
             client.define(Definition.newBuilder().setKey(key).setFunction(FUNCTION).build());
-            try (RawWorker worker = new RawWorker(channels, createHello(defect), key)) {
+            // The idle worker has the current version, without which no repair would start.
+            try (RawWorker _ = new RawWorker(channels, createHello(null), 0, key);
+                RawWorker worker = new RawWorker(channels, createHello(defect), 1, key)) {
               sendCommit(client, worker, defect);
             }
             client.deleteFact(key);
@@ -72,7 +75,7 @@ final class LeaseProbe {
     }
   }
 
-  private static WorkerHello createHello(Defect defect) {
+  private static WorkerHello createHello(@Nullable Defect defect) {
     WorkerHello.Builder hello =
         WorkerHello.newBuilder()
             .setWorkerName("verify-lease-probe")

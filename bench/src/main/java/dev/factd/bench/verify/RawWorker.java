@@ -29,13 +29,13 @@ final class RawWorker implements AutoCloseable {
   private final String key;
 
   /** Ignores the leases of facts other than {@code key}. */
-  RawWorker(List<ManagedChannel> channels, WorkerHello hello, String key) {
+  RawWorker(List<ManagedChannel> channels, WorkerHello hello, int capacity, String key) {
     this.key = key;
     for (ManagedChannel channel : channels) {
       streams.add(FactdGrpc.newStub(channel).work(new ResponseObserver(streams.size())));
       streams
           .getLast()
-          .onNext(WorkRequest.newBuilder().setHello(hello).setCapacityPerShard(1).build());
+          .onNext(WorkRequest.newBuilder().setHello(hello).setCapacityPerShard(capacity).build());
     }
   }
 

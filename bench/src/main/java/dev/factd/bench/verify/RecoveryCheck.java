@@ -40,12 +40,13 @@ final class RecoveryCheck {
   }
 
   /**
-   * Passes each broken promise to {@code violations}.
+   * Passes each broken promise to {@code violations}, and returns the number of records whose last
+   * change was lost.
    *
    * @param procedure FORCE_MEMBERS or TRUST_DISK
    * @throws TimeoutException if a step takes longer than {@code timeout}
    */
-  static void runProcedure(
+  static int runProcedure(
       FaultType procedure,
       long seed,
       Path directory,
@@ -57,7 +58,9 @@ final class RecoveryCheck {
                 .addServerArguments("--shards=3", "--sweep-interval-ms=500")
                 .startAndWait(timeout);
         Worker _ = RecoveryModel.startWorker(ClientOptions.of(cluster.getEndpoints()))) {
-      new RecoveryCheck(cluster, timeout, seed, violations).runSteps(procedure);
+      RecoveryCheck check = new RecoveryCheck(cluster, timeout, seed, violations);
+      check.runSteps(procedure);
+      return check.model.getLostCount();
     }
   }
 
@@ -71,6 +74,7 @@ final class RecoveryCheck {
     LocalNode survivor = followers.getFirst();
     LocalNode other = followers.getLast();
 
+    other.setRelayDisabled(true);
     leader.setUnreachablePeers(List.of(survivor.getId()));
     try (FactdClient client = connectTo(other)) {
       model.changeRecords(client);

@@ -40,6 +40,7 @@ final class RecoveryModel {
   private final Map<String, Long> versionsBeforeRecovery = new HashMap<>();
   private long lastRevision;
   private int writeCount;
+  private int lostCount;
 
   RecoveryModel(SplittableRandom random, Consumer<Violation> violations) {
     this.random = random;
@@ -121,10 +122,15 @@ final class RecoveryModel {
             key,
             "the value is " + value + ", expected one of " + possibleValues.get(index));
       }
+      lostCount += value.equals(possibleValues.get(index).getLast()) ? 0 : 1;
       possibleValues.set(index, new ArrayList<>(List.of(value)));
     }
     valuesAfterRecovery.clear();
     valuesByFactVersion.forEach((key, values) -> versionsBeforeRecovery.put(key, values.lastKey()));
+  }
+
+  int getLostCount() {
+    return lostCount;
   }
 
   /** Checks every VALID answer, and returns whether all facts are VALID. */

@@ -173,12 +173,14 @@ public final class VerifyCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory(parentDirectory, "factd-" + procedure + "-");
     Set<Violation> violations = new LinkedHashSet<>();
     try {
-      RecoveryCheck.runProcedure(
-          procedure,
-          seed,
-          directory,
-          Duration.ofNanos(Sleeps.toNanos(rejoinTimeoutSeconds)),
-          violations::add);
+      int lostCount =
+          RecoveryCheck.runProcedure(
+              procedure,
+              seed,
+              directory,
+              Duration.ofNanos(Sleeps.toNanos(rejoinTimeoutSeconds)),
+              violations::add);
+      report.json().withObjectProperty("lost_record_counts").put(procedure.toString(), lostCount);
     } catch (TimeoutException | FactdException | IOException e) {
       report.addTimeout(procedure + " did not finish: " + e.getMessage());
     }

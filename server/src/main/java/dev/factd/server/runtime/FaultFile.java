@@ -29,7 +29,8 @@ public final class FaultFile implements Closeable {
       long delayNanos,
       long clientDelayNanos,
       long syncDelayNanos,
-      boolean isDiskFull) {}
+      boolean isDiskFull,
+      boolean isRelayDisabled) {}
 
   private final Path path;
   private final Consumer<Faults> injector;
@@ -82,7 +83,8 @@ public final class FaultFile implements Closeable {
         parseDelayNanos(properties, "delay_ms"),
         parseDelayNanos(properties, "client_delay_ms"),
         parseDelayNanos(properties, "sync_delay_ms"),
-        Boolean.parseBoolean(properties.getProperty("disk_full", "").trim()));
+        Boolean.parseBoolean(properties.getProperty("disk_full", "").trim()),
+        Boolean.parseBoolean(properties.getProperty("relay_disabled", "").trim()));
   }
 
   private static long parseDelayNanos(Properties properties, String name) {
