@@ -38,16 +38,6 @@
   <build>
     <finalName>factd-cli</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <!-- bin/factd runs from target/factd-cli.jar and target/lib. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -5,6 +5,7 @@ import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
+import dev.factd.bench.run.DurationConverters;
 import dev.factd.bench.workload.Workload;
 import dev.factd.bench.workload.WorkloadParser;
 import java.io.PrintWriter;
@@ -46,7 +47,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--duration",
-      paramLabel = "SECONDS",
+      paramLabel = "DURATION",
+      converter = DurationConverters.Seconds.class,
       description = "Override duration_s. Events that would start later are dropped.")
   private @Nullable Double durationSeconds;
 

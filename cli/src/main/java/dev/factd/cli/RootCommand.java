@@ -1,5 +1,6 @@
 package dev.factd.cli;
 
+import dev.factd.protocol.Release;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
@@ -17,7 +18,7 @@ class RootCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"factd " + RootCommand.class.getPackage().getImplementationVersion()};
+      return new String[] {"factd " + Release.VERSION};
     }
   }
 }

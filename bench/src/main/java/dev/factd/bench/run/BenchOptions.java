@@ -68,14 +68,16 @@ public final class BenchOptions {
 
   @Option(
       names = "--warmup",
-      paramLabel = "SECONDS",
-      description = "Lookups before the measurement, checked but not timed. Default: 3.")
+      paramLabel = "DURATION",
+      converter = DurationConverters.Seconds.class,
+      description = "Lookups before the measurement, checked but not timed. Default: 3s.")
   public double warmupSeconds = 3;
 
   @Option(
       names = "--peak-phase",
-      paramLabel = "SECONDS",
-      description = "The duration of each --peak phase. Default: 8.")
+      paramLabel = "DURATION",
+      converter = DurationConverters.Seconds.class,
+      description = "The duration of each --peak phase. Default: 8s.")
   public double peakPhaseSeconds = 8;
 
   @Option(names = "--no-input-hints", description = "Define facts without input hints.")
@@ -97,7 +99,8 @@ public final class BenchOptions {
 
   @Option(
       names = "--peer-delay-ms",
-      paramLabel = "N",
+      paramLabel = "DURATION",
+      converter = DurationConverters.Millis.class,
       description = "Delay every message between nodes, in each direction.")
   public int peerDelayMillis;
 

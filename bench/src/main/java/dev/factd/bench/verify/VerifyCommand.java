@@ -10,6 +10,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
+import dev.factd.bench.run.DurationConverters;
 import dev.factd.bench.run.RunAction;
 import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event;
@@ -67,8 +68,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--duration",
-      paramLabel = "SECONDS",
-      description = "How long faults are started. At least four are drawn. Default: 120.")
+      paramLabel = "DURATION",
+      converter = DurationConverters.Seconds.class,
+      description = "How long faults are started. At least four are drawn. Default: 120s.")
   private double durationSeconds = 120;
 
   @Option(
@@ -95,9 +97,10 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--rejoin-timeout",
-      paramLabel = "SECONDS",
+      paramLabel = "DURATION",
+      converter = DurationConverters.Seconds.class,
       description =
-          "How long a rejoin, or a storm's repair during a fault, may take. Default: 180.")
+          "How long a rejoin, or a storm's repair during a fault, may take. Default: 180s.")
   private double rejoinTimeoutSeconds = BenchOptions.DEFAULT_REJOIN_TIMEOUT_SECONDS;
 
   @Option(

@@ -1,6 +1,7 @@
 package dev.factd.cli.cluster;
 
 import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
@@ -69,7 +70,9 @@ public final class NodeCommand {
     protected final int execute(FactdClient client) throws InterruptedException {
       Topology accepted = requestChange(client);
       Topology topology =
-          isWaitSkipped ? accepted : waitUntilBalanced(client, accepted, this::printDiagnostic);
+          isWaitSkipped
+              ? accepted
+              : waitUntilBalanced(client, accepted, new Poller(null, this::printDiagnostic));
       printResult(formatNodes(topology), () -> ProtoJson.toObject(topology));
       return ExitStatus.OK;
     }
@@ -126,47 +129,62 @@ public final class NodeCommand {
     }
   }
 
-  @Command(name = "wait", description = "Wait until every node is ready and no replica moves.")
+  @Command(
+      name = "wait",
+      description =
+          "Wait until every node is ready and no replica moves. --timeout limits the whole wait.")
   static final class WaitCommand extends ClientCommand {
+    private final long startNanos = System.nanoTime();
+
     @Override
     protected int execute(FactdClient client) throws InterruptedException {
-      Topology topology = client.getTopology();
-      List<Integer> reportedIds = List.of();
-      while (true) {
-        List<Integer> unreadyIds = listUnreadyNodes(client);
-        if (unreadyIds.isEmpty()) {
-          break;
-        }
-        if (!unreadyIds.equals(reportedIds)) {
-          reportedIds = unreadyIds;
-          printDiagnostic("Waiting for nodes " + unreadyIds + " to be ready");
-        }
-        Thread.sleep(POLL_INTERVAL);
+      Duration timeout = getExplicitTimeout();
+      Poller poller =
+          new Poller(
+              timeout == null ? null : startNanos + timeout.toNanos(), this::printDiagnostic);
+      for (List<Integer> unreadyIds = listUnreadyNodes(client);
+          !unreadyIds.isEmpty();
+          unreadyIds = listUnreadyNodes(client)) {
+        poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
       }
-      Topology balanced = waitUntilBalanced(client, topology, this::printDiagnostic);
+      Topology balanced = waitUntilBalanced(client, client.getTopology(), poller);
       printResult(formatNodes(balanced), () -> ProtoJson.toObject(balanced));
       return ExitStatus.OK;
     }
   }
 
-  /** Polls until a topology at least as new as {@code accepted} shows no rebalancing. */
-  private static Topology waitUntilBalanced(
-      FactdClient client, Topology accepted, Consumer<String> progressSink)
-      throws InterruptedException {
-    String lastProgress = "";
-    while (true) {
-      Topology topology = client.getTopology();
-      if (topology.getRevision() >= accepted.getRevision()) {
-        if (!topology.getIsRebalancing()) {
-          return topology;
-        }
-        String progress = describeProgress(topology, listUnreadyNodes(client));
-        if (!progress.equals(lastProgress)) {
-          lastProgress = progress;
-          progressSink.accept(progress);
-        }
+  /** Paces the polls of one wait, prints each change of progress, and enforces the deadline. */
+  private static final class Poller {
+    private final @Nullable Long deadlineNanos;
+    private final Consumer<String> progressSink;
+    private String lastProgress = "";
+
+    Poller(@Nullable Long deadlineNanos, Consumer<String> progressSink) {
+      this.deadlineNanos = deadlineNanos;
+      this.progressSink = progressSink;
+    }
+
+    void awaitNextPoll(String progress) throws InterruptedException {
+      if (deadlineNanos != null && System.nanoTime() - deadlineNanos >= 0) {
+        throw new CommandException(ExitStatus.UNAVAILABLE, "--timeout has passed. " + progress);
+      }
+      if (!progress.equals(lastProgress)) {
+        lastProgress = progress;
+        progressSink.accept(progress);
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Polls until a topology at least as new as {@code accepted} shows no rebalancing. */
+  private static Topology waitUntilBalanced(FactdClient client, Topology accepted, Poller poller)
+      throws InterruptedException {
+    while (true) {
+      Topology topology = client.getTopology();
+      if (topology.getRevision() >= accepted.getRevision() && !topology.getIsRebalancing()) {
+        return topology;
+      }
+      poller.awaitNextPoll(describeProgress(topology, listUnreadyNodes(client)));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.factd.cli.common;
 
 import dev.factd.client.FactdClient;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /** A command that calls a cluster. */
@@ -15,5 +17,10 @@ public abstract class ClientCommand extends OutputCommand {
     try (FactdClient client = connection.connect()) {
       return execute(client);
     }
+  }
+
+  /** Returns the value of --timeout, or null if the user gave none. */
+  protected final @Nullable Duration getExplicitTimeout() {
+    return connection.timeout;
   }
 }

@@ -5,6 +5,7 @@ import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +48,7 @@ public final class ConnectionOptions {
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "How long each request is retried. Default: 20s.")
-  private @Nullable Duration timeout;
+  @Nullable Duration timeout;
 
   /** Returns a client that has reached a node. */
   public FactdClient connect() throws IOException {
@@ -89,8 +90,9 @@ public final class ConnectionOptions {
       options = options.withTimeout(timeout);
     }
     if (caFile != null) {
-      options =
-          options.withCaFile(checkNotDirectory("--ca-file or FACTD_CA_FILE", caFile).toRealPath());
+      // The path keeps its symbolic links, because a rotation may change their targets.
+      caFile.getFileSystem().provider().checkAccess(caFile, AccessMode.READ);
+      options = options.withCaFile(checkNotDirectory("--ca-file or FACTD_CA_FILE", caFile));
     }
     if (tokenFile != null) {
       String token =

@@ -16,6 +16,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,22 @@ public final class ChannelFactory {
   /** Makes every other cluster refuse later calls. Call it once, on the event loop. */
   void setClusterUid(long clusterUid) {
     headers.put(Headers.CLUSTER_UID, Long.toString(clusterUid));
+  }
+
+  /**
+   * Blocks until the host name is in the JVM's cache, unless a proxy resolves it. gRPC logs a stack
+   * trace for each unknown name, and those are normal behind a port forward.
+   */
+  static void resolveHost(String address) {
+    ProxySelector proxies = ProxySelector.getDefault();
+    try {
+      if (proxies == null
+          || proxies.select(URI.create("https://" + address)).contains(Proxy.NO_PROXY)) {
+        InetAddress.getAllByName(HostAndPort.fromString(address).getHost());
+      }
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException("cannot resolve the host name", e);
+    }
   }
 
   public ManagedChannel createChannel(String address) {

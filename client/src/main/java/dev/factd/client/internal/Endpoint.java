@@ -18,6 +18,7 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class Endpoint {
 
   /** Null between two connection attempts. */
   private @Nullable ManagedChannel channel;
+
+  /** Completes when the current attempt has a channel, or has failed. */
+  private CompletableFuture<?> channelCreation = CompletableFuture.completedFuture(null);
 
   private boolean isConnected;
   private boolean isClosed;
@@ -116,7 +120,11 @@ final class Endpoint {
       Q request,
       long timeoutNanos,
       BiConsumer<@Nullable R, Status> callback) {
-    if (channel == null) {
+    if (!channelCreation.isDone()) {
+      var unused =
+          channelCreation.thenRun(
+              () -> callOnce(targetId, method, request, timeoutNanos, callback));
+    } else if (channel == null) {
       Status status = requireNonNull(failure);
       cluster.execute(() -> callback.accept(null, status));
     } else {
@@ -131,16 +139,19 @@ final class Endpoint {
    * avoids gRPC's reconnection backoff, which grows from 1 s to 120 s.
    */
   void connect() {
-    if (isClosed) {
-      return;
-    }
-    try {
-      channel = channelFactory.createChannel(address);
-    } catch (RuntimeException e) {
-      disconnect(Status.UNAVAILABLE.withDescription("cannot create a channel").withCause(e));
-      return;
-    }
-    pollTopology();
+    channelCreation =
+        CompletableFuture.runAsync(() -> ChannelFactory.resolveHost(address), Timers.TASK_EXECUTOR)
+            .thenRunAsync(this::createChannel, cluster::execute)
+            .exceptionallyAsync(
+                error -> {
+                  Throwable cause = requireNonNull(error.getCause());
+                  disconnect(
+                      Status.UNAVAILABLE
+                          .withDescription(cause.getMessage())
+                          .withCause(cause.getCause()));
+                  return null;
+                },
+                cluster::execute);
   }
 
   /** Reads the topology, unless a poll is outstanding. */
@@ -189,6 +200,13 @@ final class Endpoint {
   void close() {
     isClosed = true;
     disconnect(Status.UNAVAILABLE.withDescription("the connection was closed"));
+  }
+
+  private void createChannel() {
+    if (!isClosed) {
+      channel = channelFactory.createChannel(address);
+      pollTopology();
+    }
   }
 
   private void handlePollResult(

@@ -16,7 +16,9 @@ import java.util.concurrent.TimeUnit;
 public final class Timers {
   private static final ScheduledThreadPoolExecutor SCHEDULER =
       new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("factd-timer", true));
-  private static final Executor TASK_EXECUTOR =
+
+  /** Also suits other tasks that block. */
+  static final Executor TASK_EXECUTOR =
       Executors.newCachedThreadPool(new DefaultThreadFactory("factd-timeout", true));
 
   static {

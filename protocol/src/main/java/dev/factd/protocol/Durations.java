@@ -1,0 +1,41 @@
+package dev.factd.protocol;
+
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses a duration such as 250ms, 1.5s, 2m or 1h. The result fits an int of milliseconds. */
+public final class Durations {
+  private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h|)");
+
+  private Durations() {}
+
+  /**
+   * Parses {@code text}, or throws.
+   *
+   * @param defaultUnit the unit of a bare number; if it is empty, only 0 may lack a unit
+   * @param errorFactory creates the exception for a message to the user
+   */
+  public static Duration parseDuration(
+      String text, String defaultUnit, Function<String, RuntimeException> errorFactory) {
+    Matcher matcher = DURATION.matcher(text.equals("0") ? "0s" : text);
+    String unit =
+        !matcher.matches() ? "" : matcher.group(2).isEmpty() ? defaultUnit : matcher.group(2);
+    int unitMillis =
+        switch (unit) {
+          case "ms" -> 1;
+          case "s" -> 1000;
+          case "m" -> 60_000;
+          case "h" -> 3_600_000;
+          default ->
+              throw errorFactory.apply(
+                  "'" + text + "' is not a duration with a unit, such as 250ms, 5s or 2m");
+        };
+    long millis = Math.round(Double.parseDouble(matcher.group(1)) * unitMillis);
+    if (millis > Integer.MAX_VALUE) {
+      throw errorFactory.apply("'" + text + "' exceeds the maximum of 596h");
+    }
+    return Duration.ofMillis(millis);
+  }
+}
