@@ -99,6 +99,13 @@ final class HttpApiTest {
             .get("results");
     assertThat(results.findValuesAsText("status")).containsExactly("STALE", "VALID", "NOT_FOUND");
     assertThat(results.get(0).has("value")).isFalse();
+    JsonNode consistent =
+        sendJson(200, "POST", "/v1/lookup", "{'keys':['unserved','quote'],'is_consistent':true}");
+    assertThat(consistent.findValuesAsText("status")).containsExactly("STALE", "VALID");
+    assertThat(consistent.get("revision").asLong())
+        .isGreaterThanOrEqualTo(
+            sendJson(200, "GET", "/v1/evidence/price", "").get("version").asLong());
+    sendJson(400, "POST", "/v1/lookup", "{'keys':['quote',''],'is_consistent':true}");
     JsonNode explanation = sendJson(200, "GET", "/v1/explain/quote", "");
     assertThat(explanation.at("/direct_inputs/0/key").asText()).isEqualTo("price");
     assertThat(

@@ -147,6 +147,9 @@ class CommandsTest {
     waitForOutput("lookup w/inner", "FAILED", "the record is absent");
     runOk("put w/source 7");
     waitForOutput("lookup w/outer", "VALID", "  7\n");
+    assertThat(runOk("lookup --consistent --json w/outer").parseJson().get("revision").asLong())
+        .isGreaterThanOrEqualTo(runOk("get --json w/source").parseJson().get("version").asLong());
+    waitForOutput("lookup --consistent w/inner w/outer", "w/inner  VALID", "  7  at revision ");
     waitForOutput("explain w/outer", "direct inputs:\n  fact w/inner", "evidence w/source");
   }
 
