@@ -37,6 +37,7 @@ public final class Simulation {
 
   private static final List<TolerableFaults.Kind> LASTING_FAULT_KINDS =
       List.of(
+          TolerableFaults.Kind.BREAK_WORKERS,
           TolerableFaults.Kind.CUT_LINK,
           TolerableFaults.Kind.ISOLATE_WORKERS,
           TolerableFaults.Kind.SLOW_NODE,

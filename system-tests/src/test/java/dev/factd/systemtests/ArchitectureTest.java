@@ -7,10 +7,13 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -146,5 +149,30 @@ class ArchitectureTest {
     return Arrays.stream(modules.split(" "))
         .map(module -> "dev.factd." + module + "..")
         .toArray(String[]::new);
+  }
+
+  @Test
+  void corePackagesAreAcyclic() {
+    slices().matching("dev.factd.core.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** A nested class belongs to the class around it. */
+  @Test
+  void repairEngineClassesAreAcyclic() {
+    SliceAssignment topLevelClasses =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getPackageName().equals("dev.factd.core.repair")
+                ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "the classes of the repair engine";
+          }
+        };
+    slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(CLASSES);
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,31 +37,28 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
-  // The bounds of the time between two flushes of results for which no lookup waits.
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  // The least time between two flushes of results for which no lookup waits.
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** A lease that waits longer for a slot is released, so that another worker can run it. */
+  /** If no slot becomes free for this long, the queued leases are released to other workers. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A smaller relative change of the capacity is not worth telling the nodes. */
-  private static final double CAPACITY_TOLERANCE = 0.15;
 
   private final Cluster cluster;
   private final WorkerHello hello;
-  private final int slotCount;
+  private final SlotPool slots;
   private final TaskQueue queue;
-  private final CapacityController capacityController;
+
   private final StreamSet<WorkStream> streams;
   private final PeriodicTask tickTask;
   private final Queue<Task> computedTasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unflushedCount = new AtomicInteger();
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
   private final HeldLeases leases;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long flushNanos = System.nanoTime();
-  private int capacity;
-  private long computedCount;
+  private long slotFreedNanos = System.nanoTime();
+  private int offeredSlotCount;
 
   /** Leases were released because long functions fill the slots, and none has become idle since. */
   private boolean isSaturated;
@@ -70,18 +68,18 @@ final class Dispatcher {
   Dispatcher(
       Cluster cluster,
       WorkerHello hello,
-      int slotCount,
+      SlotPool slots,
       TaskQueue queue,
       @Nullable Consumer<Attempt> listener) {
     this.cluster = cluster;
     this.hello = hello;
-    this.slotCount = slotCount;
+    this.slots = slots;
     this.queue = queue;
-    capacityController = new CapacityController(slotCount);
+    offeredSlotCount = slots.getSlotCount();
     streams =
         new StreamSet<>(
             cluster, this::openStream, status -> stop(FactdException.fromStatus(status)));
-    leases = new HeldLeases(cluster, hello, queue, streams, capacityController, listener);
+    leases = new HeldLeases(cluster, hello, queue, streams, listener);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
   }
 
@@ -93,10 +91,14 @@ final class Dispatcher {
     return termination;
   }
 
+  int getHeldLeaseCount() {
+    return leases.getUnfinishedCount() - slots.getHungCount();
+  }
+
   /** Stops taking leases, releases the queued ones, and stops when the others have finished. */
   void drain(Duration timeout) {
     isDraining = true;
-    updateCapacity();
+    updateSlotCount();
     releaseTasks(queue.removeTasks(task -> true));
     tickTask.start();
     cluster.schedule(() -> stop(null), timeout.toNanos());
@@ -115,12 +117,17 @@ final class Dispatcher {
     return isQueued ? response.join() : ReadResponse.getDefaultInstance();
   }
 
-  /** Hands a task back from a slot thread. */
+  /**
+   * Hands a task back from a slot thread. Results make room for new leases, so they are sent when
+   * they outnumber the queued leases, or else at the next tick.
+   */
   void submitResult(Task task) {
     computedTasks.add(task);
     if (task.isUrgent()) {
       cluster.execute(() -> flushUrgentResult(task));
-    } else if (!isFlushQueued.get() && !isFlushQueued.getAndSet(true)) {
+    } else if (unflushedCount.incrementAndGet() >= queue.estimateSize()
+        && !isFlushQueued.get()
+        && !isFlushQueued.getAndSet(true)) {
       cluster.execute(this::flushResultsWhenDue);
     }
   }
@@ -154,18 +161,19 @@ final class Dispatcher {
   }
 
   private WorkStream openStream(NodeConnection node) {
-    updateCapacity();
-    return new WorkStream(this, node, hello, capacity);
+    return new WorkStream(this, node, hello, offeredSlotCount);
   }
 
   private void acceptLeases(WorkStream stream, LeaseBatch batch, long nowNanos) {
     List<Task> newTasks = new ArrayList<>(batch.getLeasesCount());
     for (Lease lease : batch.getLeasesList()) {
-      Task task = new Task(batch, lease, stream, nowNanos);
+      int timeoutMillis = hello.getFunctions(lease.getFunctionIndex()).getTimeoutMs();
+      Task task =
+          new Task(batch, lease, stream, nowNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
       leases.addTask(task);
       newTasks.add(task);
     }
-    capacityController.addLeases(batch.getShard(), newTasks.size(), batch.getSerializedSize());
+
     tickTask.start();
     if (leases.recordLeader(batch, stream)) {
       queueTasks(newTasks, nowNanos);
@@ -181,7 +189,6 @@ final class Dispatcher {
     }
     for (Task task : tasks) {
       task.queuedNanos = nowNanos;
-      task.computedCountWhenQueued = computedCount;
     }
     queue.addTasks(tasks);
   }
@@ -197,8 +204,7 @@ final class Dispatcher {
           if (response.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
             task.inputs.addAll(response.getInputsList());
             task.rerunCount++;
-            task.deferredBytes += response.getSerializedSize();
-            task.deferredNanos += nowNanos - task.computeEndNanos;
+
             queueTasks(List.of(task), nowNanos);
           } else {
             leases.finishTask(task, response.getOutcome(), 0, nowNanos);
@@ -207,13 +213,7 @@ final class Dispatcher {
   }
 
   private void flushResultsWhenDue() {
-    // Results free the capacity for new leases, so they can wait while the slots have work queued.
-    long queuedNanos = capacityController.estimateRunNanos(queue.estimateSize());
-    long maxIntervalNanos =
-        Math.max(MAX_FLUSH_INTERVAL_NANOS, capacityController.estimateBatchNanos());
-    long intervalNanos =
-        Math.max(MIN_FLUSH_INTERVAL_NANOS, Math.min(maxIntervalNanos, queuedNanos / 2));
-    long delayNanos = flushNanos + intervalNanos - System.nanoTime();
+    long delayNanos = flushNanos + MIN_FLUSH_INTERVAL_NANOS - System.nanoTime();
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
     } else {
@@ -229,6 +229,7 @@ final class Dispatcher {
 
   private void flushResults() {
     isFlushQueued.set(false);
+    unflushedCount.set(0);
     flushNanos = System.nanoTime();
     collectResults();
     streams.getStreams().forEach(WorkStream::flush);
@@ -242,9 +243,7 @@ final class Dispatcher {
         sendDeferredRead(task, task.deferredRead);
         continue;
       }
-      computedCount++;
-      capacityController.recordComputeTime(task.computeEndNanos - task.computeStartNanos);
-      capacityController.recordDeferredReads(task.deferredNanos, task.deferredBytes);
+      slotFreedNanos = task.computeEndNanos;
       if (task.kind == Attempt.Kind.ABORTED) {
         leases.finishTask(task, task.abortOutcome, 0, task.computeEndNanos);
       } else if (leases.isVoid(task)) {
@@ -254,14 +253,14 @@ final class Dispatcher {
       }
     }
     if (isSaturated) {
-      updateCapacity();
+      updateSlotCount();
     }
   }
 
   private void releaseTasks(List<Task> tasks) {
     for (Task task : tasks) {
       task.kind = Attempt.Kind.RELEASE;
-      task.result = task.createResult(ResultKind.RESULT_KIND_RELEASE).build();
+      task.result = task.createResult(ResultKind.RESULT_KIND_RELEASE);
       leases.sendResult(task, task.grantingStream);
     }
     streams.getStreams().forEach(WorkStream::flush);
@@ -275,35 +274,27 @@ final class Dispatcher {
       return false;
     }
     long nowNanos = System.nanoTime();
-    List<Task> overdueTasks = queue.removeOldTasks(nowNanos - MAX_QUEUE_NANOS);
-    // Leases also wait behind higher priorities, while the slots do turn over.
-    isSaturated |=
-        overdueTasks.stream()
-            .anyMatch(task -> computedCount - task.computedCountWhenQueued < slotCount);
-    // The capacity goes first, or the server would grant the released leases here again.
-    updateCapacity();
-    releaseTasks(overdueTasks);
+    flushResults();
+    slots.checkTimeouts(nowNanos);
+    if (nowNanos - slotFreedNanos > MAX_QUEUE_NANOS) {
+      List<Task> overdueTasks = queue.removeOldTasks(nowNanos - MAX_QUEUE_NANOS);
+      isSaturated |= !overdueTasks.isEmpty();
+      // The slot count goes first, or the server would grant the released leases here again.
+      updateSlotCount();
+      releaseTasks(overdueTasks);
+    }
     leases.retryResults(nowNanos);
     streams.getStreams().forEach(stream -> stream.sendHeartbeatIfDue(nowNanos));
-    if (leases.isEmpty()) {
-      // Returns to the even capacity, because the last interval's peaks are now cleared.
-      updateCapacity();
-    }
+
     return !leases.isEmpty() || isDraining || isSaturated;
   }
 
-  private void updateCapacity() {
-    isSaturated = isSaturated && !queue.hasIdleSlot();
-    capacityController.setNodeCount(cluster.getTopology().getNodesCount());
-    int newCapacity =
-        isDraining || isSaturated
-            ? 0
-            : capacityController.updateCapacity(cluster.getTopology().getShardsCount());
-    if (Math.abs(newCapacity - capacity) > capacity * CAPACITY_TOLERANCE) {
-      capacity = newCapacity;
-      streams
-          .getStreams()
-          .forEach(stream -> stream.updateCapacity(newCapacity, queue.hasIdleSlot()));
+  private void updateSlotCount() {
+    isSaturated &= getHeldLeaseCount() >= slots.getSlotCount();
+    int slotCount = isDraining || isSaturated ? 0 : slots.getSlotCount();
+    if (slotCount != offeredSlotCount) {
+      offeredSlotCount = slotCount;
+      streams.getStreams().forEach(stream -> stream.sendSlotCount(slotCount));
     }
   }
 

@@ -30,7 +30,7 @@ final class HeldLeases {
   private final WorkerHello hello;
   private final TaskQueue queue;
   private final StreamSet<WorkStream> streams;
-  private final CapacityController capacityController;
+
   private final @Nullable Consumer<Attempt> listener;
   private final ShardLeaders leaders;
   private final Map<Task.Id, Task> tasks = new HashMap<>();
@@ -38,6 +38,7 @@ final class HeldLeases {
   /** Commits that must go to their shard's current leader. */
   private final List<Task> unroutedTasks = new ArrayList<>();
 
+  private int unfinishedCount;
   private boolean isStopped;
 
   HeldLeases(
@@ -45,18 +46,22 @@ final class HeldLeases {
       WorkerHello hello,
       TaskQueue queue,
       StreamSet<WorkStream> streams,
-      CapacityController capacityController,
       @Nullable Consumer<Attempt> listener) {
     this.hello = hello;
     this.queue = queue;
     this.streams = streams;
-    this.capacityController = capacityController;
+
     this.listener = listener;
     leaders = new ShardLeaders(cluster, this::abandonEarlierTerms);
   }
 
   boolean isEmpty() {
     return tasks.isEmpty();
+  }
+
+  /** Returns the number of leases that have no result yet. */
+  int getUnfinishedCount() {
+    return unfinishedCount;
   }
 
   boolean isStopped() {
@@ -70,6 +75,7 @@ final class HeldLeases {
   void addTask(Task task) {
     tasks.put(task.id, task);
     task.grantingStream.leaseCount++;
+    unfinishedCount++;
   }
 
   /** Takes the sender of {@code batch} as its shard's leader. Returns false if it is deposed. */
@@ -148,11 +154,12 @@ final class HeldLeases {
   void sendResult(Task task, WorkStream stream) {
     if (task.sentNanos == 0) {
       task.sentNanos = System.nanoTime();
+      unfinishedCount--;
     } else {
-      task.result = task.result.toBuilder().setIsRetry(true).build();
+      task.result.setIsRetry(true);
     }
     task.resultStream = stream;
-    stream.addResult(task.id, task.result);
+    stream.addResult(task);
   }
 
   /** Only a commit needs a verdict; any other result has no effect once its lease is void. */
@@ -201,7 +208,7 @@ final class HeldLeases {
       return;
     }
     task.grantingStream.leaseCount--;
-    capacityController.removeLease(task.id.shard());
+    unfinishedCount -= task.sentNanos == 0 ? 1 : 0;
     if (listener != null) {
       String function = hello.getFunctions(task.lease.getFunctionIndex()).getFunction();
       try {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.factd.client.PermanentException;
 import dev.factd.client.internal.Keys;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a function for one lease and tracks its reads. One slot thread owns it. */
 final class LeaseContext implements FactContext {
-  private static final int MAX_FAILURE_MESSAGE_LENGTH = 2000;
 
   /** Up to this count of inputs, a linear search is faster than building an index. */
   private static final int MAX_UNINDEXED_COUNT = 8;
@@ -77,8 +75,7 @@ final class LeaseContext implements FactContext {
     } catch (Throwable error) {
       result =
           task.createResult(ResultKind.RESULT_KIND_FAIL)
-              .setFailureMessage(
-                  Ascii.truncate(error.toString(), MAX_FAILURE_MESSAGE_LENGTH, "..."));
+              .setFailureMessage(FailureReporter.reportFailure(getKey(), error));
       task.kind = Attempt.Kind.FAIL;
     }
     task.computeEndNanos = System.nanoTime();
@@ -90,8 +87,7 @@ final class LeaseContext implements FactContext {
           result
               .addAllUnreadIndexes(getUnreadIndexes())
               .setComputeMicros(
-                  TimeUnit.NANOSECONDS.toMicros(task.computeEndNanos - task.computeStartNanos))
-              .build();
+                  TimeUnit.NANOSECONDS.toMicros(task.computeEndNanos - task.computeStartNanos));
     }
   }
 

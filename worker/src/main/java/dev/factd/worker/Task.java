@@ -26,17 +26,18 @@ final class Task {
   final WorkStream grantingStream;
   final long receivedNanos;
 
-  /** When the lease last entered the queue, and how many functions the worker had run by then. */
-  long queuedNanos;
+  /** When the function's timeout ends the lease. */
+  final long deadlineNanos;
 
-  long computedCountWhenQueued;
+  /** When the lease last entered the queue. */
+  long queuedNanos;
 
   /** A lookup started to wait after the grant. Any thread may read this. */
   volatile boolean isPromoted;
 
   // The computation's fields.
   Attempt.Kind kind = Attempt.Kind.DROPPED;
-  Result result = Result.getDefaultInstance();
+  Result.Builder result = Result.newBuilder();
   Outcome abortOutcome = Outcome.OUTCOME_UNSPECIFIED;
   long computeStartNanos;
   long computeEndNanos;
@@ -50,12 +51,6 @@ final class Task {
 
   int rerunCount;
 
-  /** The total time that the lease has waited for deferred reads. */
-  long deferredNanos;
-
-  /** The total size of their responses. */
-  long deferredBytes;
-
   /** The stream whose outcome is awaited. */
   @Nullable WorkStream resultStream;
 
@@ -66,20 +61,23 @@ final class Task {
 
   @Nullable Consumer<ReadResponse> readCallback;
 
-  Task(LeaseBatch batch, Lease lease, WorkStream grantingStream, long receivedNanos) {
+  Task(
+      LeaseBatch batch,
+      Lease lease,
+      WorkStream grantingStream,
+      long receivedNanos,
+      long timeoutNanos) {
     this.id = new Id(batch.getShard(), batch.getTerm(), lease.getCounter());
     this.lease = lease;
     this.grantingStream = grantingStream;
     this.receivedNanos = receivedNanos;
+    this.deadlineNanos = receivedNanos + timeoutNanos;
     this.queuedNanos = receivedNanos;
     this.inputs = new ArrayList<>(lease.getInputsList());
   }
 
   Result.Builder createResult(ResultKind resultKind) {
-    return Result.newBuilder()
-        .setCounter(lease.getCounter())
-        .setFactId(lease.getFactId())
-        .setKind(resultKind);
+    return result.setCounter(lease.getCounter()).setFactId(lease.getFactId()).setKind(resultKind);
   }
 
   void completeRead(ReadResponse response) {

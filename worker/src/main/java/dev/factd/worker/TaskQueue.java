@@ -73,10 +73,6 @@ final class TaskQueue {
     }
   }
 
-  boolean hasIdleSlot() {
-    return permits.hasQueuedThreads();
-  }
-
   /** Removes the tasks that were queued before {@code cutoffNanos}. */
   List<Task> removeOldTasks(long cutoffNanos) {
     return removeSelected(tasks -> tasks.takeWhile(task -> task.queuedNanos - cutoffNanos < 0));

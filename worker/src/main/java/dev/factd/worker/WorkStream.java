@@ -10,7 +10,9 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -22,17 +24,18 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   /** Half of the election timeout. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final int RESULT_OVERHEAD_BYTES = 64;
+
   private record BatchKey(int shard, long term) {}
 
   /** Unfinished leases that this stream granted. */
   int leaseCount;
 
   private final Dispatcher dispatcher;
-  private final Map<BatchKey, ResultBatch.Builder> unsentBatches = new HashMap<>();
+  private final List<Task> unsentResults = new ArrayList<>();
   private final WorkRequest.Builder unsentRequest = WorkRequest.newBuilder();
   private int unsentBytes;
   private long sentNanos;
-  private int sentCapacity;
 
   /** Results and reads that the node has not answered. */
   private int unansweredCount;
@@ -40,20 +43,21 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   /** The last response, or the last request that found {@code unansweredCount} at 0. */
   private long progressNanos;
 
-  WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int capacity) {
+  WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int slotCount) {
     super(node, FactdGrpc.getWorkMethod());
     this.dispatcher = dispatcher;
-    unsentRequest.setHello(hello).setCapacityPerShard(capacity);
+    unsentRequest.setHello(hello).setSlotCount(slotCount);
     sendMessage();
   }
 
-  void addResult(Task.Id id, Result result) {
-    unsentBatches
-        .computeIfAbsent(
-            new BatchKey(id.shard(), id.term()),
-            key -> ResultBatch.newBuilder().setShard(key.shard()).setTerm(key.term()))
-        .addResults(result);
-    addUnsentItem(result.getSerializedSize());
+  void addResult(Task task) {
+    unsentResults.add(task);
+    Result.Builder result = task.result;
+    addUnsentItem(
+        RESULT_OVERHEAD_BYTES
+            + result.getValue().size()
+            + result.getFailureMessage().length()
+            + Integer.BYTES * result.getUnreadIndexesCount());
   }
 
   void addRead(ReadRequest read) {
@@ -61,18 +65,9 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     addUnsentItem(read.getSerializedSize());
   }
 
-  /**
-   * The capacity changes on most ticks, so it travels with the next result or heartbeat. It is sent
-   * at once if it starts or stops the grants, if the old one may leave a slot idle, or if the old
-   * one is far too high and no message is due.
-   */
-  void updateCapacity(int capacity, boolean hasIdleSlot) {
-    unsentRequest.setCapacityPerShard(capacity);
-    if ((capacity == 0) != (sentCapacity == 0)
-        || (capacity > sentCapacity && leaseCount >= sentCapacity && hasIdleSlot)
-        || (capacity < sentCapacity / 2 && leaseCount == 0)) {
-      sendMessage();
-    }
+  void sendSlotCount(int slotCount) {
+    unsentRequest.setSlotCount(slotCount);
+    sendMessage();
   }
 
   void sendHeartbeatIfDue(long nowNanos) {
@@ -116,14 +111,22 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   }
 
   private void sendMessage() {
-    unsentBatches.values().forEach(unsentRequest::addResults);
-    sendRequest(unsentRequest.build());
-    if (unsentRequest.hasCapacityPerShard()) {
-      sentCapacity = unsentRequest.getCapacityPerShard();
+    sentNanos = System.nanoTime();
+    Map<BatchKey, ResultBatch.Builder> batches = new HashMap<>();
+    for (Task task : unsentResults) {
+      if (!task.result.getIsRetry()) {
+        task.result.setHeldMicros(TimeUnit.NANOSECONDS.toMicros(sentNanos - task.receivedNanos));
+      }
+      batches
+          .computeIfAbsent(
+              new BatchKey(task.id.shard(), task.id.term()),
+              key -> ResultBatch.newBuilder().setShard(key.shard()).setTerm(key.term()))
+          .addResults(task.result);
     }
-    unsentBatches.clear();
+    batches.values().forEach(unsentRequest::addResults);
+    sendRequest(unsentRequest.setHeldLeaseCount(dispatcher.getHeldLeaseCount()).build());
+    unsentResults.clear();
     unsentRequest.clear();
     unsentBytes = 0;
-    sentNanos = System.nanoTime();
   }
 }

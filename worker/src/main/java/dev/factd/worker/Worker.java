@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
@@ -39,20 +40,15 @@ public final class Worker implements AutoCloseable {
   private final List<FactFunction> functions;
   private final RerunPolicy rerunPolicy;
   private final Duration shutdownTimeout;
-  private final List<Thread> slotThreads = new ArrayList<>();
+  private final SlotPool slots;
 
   private Worker(Builder builder) {
     cluster = Cluster.connect(builder.options);
     functions = List.copyOf(builder.functions);
     rerunPolicy = new RerunPolicy(queue, builder.rerunThreshold.toNanos());
     shutdownTimeout = builder.shutdownTimeout;
-    dispatcher =
-        new Dispatcher(cluster, builder.hello.build(), builder.slotCount, queue, builder.listener);
-    for (int index = 0; index < builder.slotCount; index++) {
-      Thread thread = builder.threadFactory.newThread(this::runSlot);
-      thread.setName("factd-slot-" + index);
-      slotThreads.add(thread);
-    }
+    slots = new SlotPool(queue, builder.slotCount, builder.threadFactory, this::runTask);
+    dispatcher = new Dispatcher(cluster, builder.hello.build(), slots, queue, builder.listener);
   }
 
   public static Builder builder(ClientOptions options) {
@@ -76,34 +72,33 @@ public final class Worker implements AutoCloseable {
   @Override
   public void close() {
     cluster.execute(() -> dispatcher.drain(shutdownTimeout));
-    if (!cluster.isIoThread() && !slotThreads.contains(Thread.currentThread())) {
+    if (!cluster.isIoThread() && !slots.isSlotThread()) {
       // The margin covers closing the streams. A listener may block the I/O thread for ever.
       Timers.awaitTermination(dispatcher.getTermination(), shutdownTimeout.plusSeconds(2));
     }
   }
 
   private Worker start() {
-    slotThreads.forEach(Thread::start);
-    var unused =
-        dispatcher
-            .getTermination()
-            .whenComplete((result, error) -> slotThreads.forEach(Thread::interrupt));
+    slots.start();
+    var unused = dispatcher.getTermination().whenComplete((result, error) -> slots.stop());
     cluster.execute(dispatcher::start);
     return this;
   }
 
-  private void runSlot() {
-    while (!dispatcher.getTermination().isDone()) {
-      Task task;
-      try {
-        task = queue.takeTask();
-      } catch (InterruptedException e) {
-        continue; // The worker has stopped, or the last function left the interrupt flag set.
-      }
-      new LeaseContext(task, dispatcher::readInputs, rerunPolicy)
-          .runFunction(functions.get(task.lease.getFunctionIndex()));
-      dispatcher.submitResult(task);
-    }
+  private void runTask(Task task) {
+    FactFunction function =
+        slots.isHung(task.lease.getKey())
+            ? Worker::refuseHungKey
+            : functions.get(task.lease.getFunctionIndex());
+    new LeaseContext(task, dispatcher::readInputs, rerunPolicy).runFunction(function);
+    dispatcher.submitResult(task);
+  }
+
+  private static ByteString refuseHungKey(FactContext context) {
+    throw new IllegalStateException(
+        "an earlier run of key '"
+            + context.getKey()
+            + "' has exceeded its timeout and is still running");
   }
 
   /** Configures a worker. */
@@ -191,7 +186,7 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Registers a function. After {@code timeout} its lease expires, and its result is rejected.
+     * Registers a function. After {@code timeout} its lease expires, and its thread is interrupted.
      */
     public Builder register(String name, int version, Duration timeout, FactFunction function) {
       checkArgument(!name.isEmpty(), "the function name must not be empty");

@@ -18,7 +18,8 @@ class TaskQueueTest {
         LeaseBatch.getDefaultInstance(),
         Lease.newBuilder().setCounter(counter).setPriority(priority).build(),
         null,
-        counter);
+        counter,
+        0);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.factd.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FakeCluster;
 import dev.factd.client.FakeEndpoint;
@@ -309,18 +310,19 @@ class WorkerTest {
     grantLease(1, 1);
     starts.acquire();
     cluster.work.takeExchange(
-        exchange -> exchange.request().equals(WorkRequest.getDefaultInstance()));
+        exchange ->
+            exchange.request().equals(WorkRequest.newBuilder().setHeldLeaseCount(1).build()));
     grantLease(1, 2);
     cluster.work.takeExchange(
         exchange ->
             exchange.nodeId() == 0
-                && exchange.request().hasCapacityPerShard()
-                && exchange.request().getCapacityPerShard() == 0);
+                && exchange.request().hasSlotCount()
+                && exchange.request().getSlotCount() == 0);
     assertThat(getResult(takeResults()))
         .extracting(Result::getCounter, Result::getKind)
         .containsExactly(2L, ResultKind.RESULT_KIND_RELEASE);
     finishGate.countDown();
-    cluster.work.takeExchange(exchange -> exchange.request().getCapacityPerShard() > 0);
+    cluster.work.takeExchange(exchange -> exchange.request().getSlotCount() > 0);
     assertThat(starts.availablePermits()).isZero();
   }
 
@@ -455,9 +457,7 @@ class WorkerTest {
     CompletableFuture<Void> closure =
         CompletableFuture.runAsync(worker::close, task -> new Thread(task).start());
     cluster.work.takeExchange(
-        exchange ->
-            exchange.request().hasCapacityPerShard()
-                && exchange.request().getCapacityPerShard() == 0);
+        exchange -> exchange.request().hasSlotCount() && exchange.request().getSlotCount() == 0);
     grantLease(1, 2);
     answerResults(takeResults(), Outcome.OUTCOME_ACCEPTED);
     assertThat(attempts.take().kind()).isEqualTo(Attempt.Kind.RELEASE);
@@ -479,5 +479,56 @@ class WorkerTest {
     builder.register("function", context -> VALUE);
     assertThatThrownBy(() -> builder.register("function", context -> VALUE))
         .hasMessageContaining("already registered");
+  }
+
+  @Test
+  void timeoutInterruptsTheFunction() throws Exception {
+    startWorker(registerWithShortTimeout(this::computeAfterGate), context -> VALUE);
+    grantLease(1, 1);
+    assertThat(getResult(takeResults()).getFailureMessage()).contains("InterruptedException");
+  }
+
+  @Test
+  void functionThatIgnoresItsTimeoutLosesItsSlotAndIsNotRunAgain() throws Exception {
+    FactFunction function =
+        context -> {
+          if (context.getKey().equals("key1")) {
+            starts.release();
+            Uninterruptibles.awaitUninterruptibly(finishGate);
+          }
+          return VALUE;
+        };
+    startWorker(registerWithShortTimeout(function), context -> VALUE);
+    grantLease(1, 1);
+    starts.acquire();
+    // Leases are released until a new thread has the slot.
+    Result result;
+    long term = 1;
+    do {
+      grantLease(++term, 1);
+      result = getResult(takeResults());
+    } while (result.getKind() == ResultKind.RESULT_KIND_RELEASE);
+    assertThat(result.getFailureMessage()).contains("is still running");
+    assertThat(starts.availablePermits()).isZero();
+    grantLease(term, 2);
+    assertThat(getResult(takeResults()).getValue()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void failureMessageHasTheChainOfCauses() throws Exception {
+    startWorker(
+        1,
+        context -> {
+          throw new IllegalStateException("no quote", new NumberFormatException("N/A"));
+        });
+    grantLease(1, 1);
+    assertThat(getResult(takeResults()).getFailureMessage())
+        .endsWith("no quote; caused by java.lang.NumberFormatException: N/A");
+  }
+
+  private Worker.Builder registerWithShortTimeout(FactFunction function) {
+    return Worker.builder(cluster.getOptions(0))
+        .slots(1)
+        .register("timed", 1, Duration.ofMillis(50), function);
   }
 }

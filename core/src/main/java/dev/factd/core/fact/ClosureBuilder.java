@@ -75,6 +75,12 @@ public final class ClosureBuilder {
     return new Closure(takeBytes(), 0);
   }
 
+  /** Returns the record's whole closure. The builder must be empty. */
+  public Closure expandClosure(FactRecord record) {
+    record.addClosureTo(this);
+    return takeClosure();
+  }
+
   /** Returns the encoding, and empties the builder. */
   public byte[] takeBytes() {
     sortEntries();

@@ -4,10 +4,29 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.Slots;
+import it.unimi.dsi.fastutil.Hash;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Names a direct input of a fact and, in a commit, the version that was read. */
 public final class InputRef {
+  /** Compares kinds and keys, and ignores versions. */
+  public static final Hash.Strategy<InputRef> KEY_EQUALITY =
+      new Hash.Strategy<>() {
+        @Override
+        public int hashCode(@Nullable InputRef input) {
+          return input == null ? 0 : Long.hashCode(input.hash);
+        }
+
+        @Override
+        public boolean equals(@Nullable InputRef first, @Nullable InputRef second) {
+          return (first == null || second == null)
+              ? (first == null && second == null)
+              : first.hash == second.hash && Arrays.equals(first.key, second.key);
+        }
+      };
+
   private final byte[] key;
   private final long hash;
   private final long version;

@@ -195,6 +195,13 @@ public final class LeaderLog {
     }
   }
 
+  /** Like {@link #expedite}, if {@link Listener#isAwaited}. */
+  public void expediteIfAwaited(long hash) {
+    if (listener.isAwaited(hash)) {
+      expedite(hash);
+    }
+  }
+
   private void expediteEntry() {
     if (entry.getLength() > 0) {
       openBatch.isAwaited = true;

@@ -11,15 +11,15 @@ import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.repair.worker.CrashBackoff;
+import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootListener;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.shard.ShardHost;
-import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
-import dev.factd.core.shard.WorkerSession;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
@@ -107,7 +107,7 @@ final class Member implements ShardHost, RootListener {
     directory.addListener(
         groupId ->
             shards.runOnLeaders(
-                leader -> leader.onLeaderChange(LeaderDirectory.getShard(groupId))));
+                leader -> leader.getRepairs().onLeaderChange(LeaderDirectory.getShard(groupId))));
   }
 
   void start() {
@@ -230,12 +230,12 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void onRevision(long revision, long[] changedHashes) {
-    shards.runOnLeaders(leader -> leader.onRevision(revision, changedHashes));
+    shards.runOnLeaders(leader -> leader.getRepairs().onRevision(revision, changedHashes));
   }
 
   @Override
   public void onEvidenceReset() {
-    shards.runOnLeaders(ShardLeader::onEvidenceReset);
+    shards.runOnLeaders(leader -> leader.getRepairs().onEvidenceReset());
   }
 
   @Override
@@ -288,6 +288,11 @@ final class Member implements ShardHost, RootListener {
   @Override
   public Collection<WorkerSession> getWorkerSessions() {
     return shards.getWorkerSessions().getAll();
+  }
+
+  @Override
+  public CrashBackoff getCrashBackoff() {
+    return shards.getWorkerSessions().getCrashBackoff();
   }
 
   @Override

@@ -76,12 +76,13 @@ final class MessageRouter {
       case SHARD_MESSAGE -> {
         ShardReplica replica = member.shards.getReplica(message.getShardMessage().getTargetShard());
         if (replica != null) {
-          replica.runAsLeader(leader -> leader.receiveMessage(message.getShardMessage()));
+          replica.runAsLeader(
+              leader -> leader.getRepairs().receiveMessage(message.getShardMessage()));
         }
       }
       case PUBLICATION_SCHEDULE ->
           member.shards.runOnLeaders(
-              leader -> leader.receiveSchedule(message.getPublicationSchedule()));
+              leader -> leader.getRepairs().receiveSchedule(message.getPublicationSchedule()));
       case MESSAGE_NOT_SET -> {}
     }
   }

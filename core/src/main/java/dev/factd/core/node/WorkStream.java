@@ -5,9 +5,8 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
-import dev.factd.core.shard.ShardLeader;
+import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.shard.ShardReplica;
-import dev.factd.core.shard.WorkerSession;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
@@ -19,12 +18,11 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
-import java.util.function.Consumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
 final class WorkStream implements Session<WorkRequest> {
-  private static final int MAX_CAPACITY = 1 << 16;
 
   private final LocalShards shards;
   private final EventLoop loop;
@@ -49,10 +47,8 @@ final class WorkStream implements Session<WorkRequest> {
           request.hasHello() == (session == null), "hello must be in the first message only");
       WorkerSession worker = session != null ? session : openSession(request.getHello());
       worker.recordMessage(loop.getNanoTime());
-      if (request.hasCapacityPerShard()) {
-        worker.setCapacity(
-            (int) Math.min(MAX_CAPACITY, Integer.toUnsignedLong(request.getCapacityPerShard())));
-        shards.runOnLeaders(leader -> leader.onCapacityChange(worker));
+      if (worker.recordLimits(request)) {
+        shards.runOnLeaders(leader -> leader.getRepairs().onCapacityChange(worker));
       }
       request.getResultsList().forEach(batch -> routeResults(worker, batch));
       request.getReadsList().forEach(read -> routeRead(worker, read));
@@ -72,7 +68,7 @@ final class WorkStream implements Session<WorkRequest> {
     WorkerSession worker = new WorkerSession(hello, sink, loop.getNanoTime());
     session = worker;
     shards.getWorkerSessions().addSession(worker);
-    shards.runOnLeaders(leader -> leader.addWorker(worker));
+    shards.runOnLeaders(leader -> leader.getRepairs().addWorker(worker));
     return worker;
   }
 
@@ -89,18 +85,16 @@ final class WorkStream implements Session<WorkRequest> {
     }
     long amount = byteCount + 128;
     admission.acquire(amount);
-    Consumer<ResultBatch> onDone =
-        unjudged -> {
-          admission.release(amount);
-          if (unjudged.getResultsCount() > 0) {
-            refuseResults(unjudged);
-          }
-        };
+    long arrivalNanos = worker.getLastMessageNanos();
     replica.runAsConfirmedLeader(
-        leader -> leader.receiveResults(worker, batch, onDone),
+        leader -> {
+          admission.release(amount);
+          leader.getRepairs().receiveResults(worker, batch, arrivalNanos);
+        },
         _ -> {
-          replica.runAsLeader(leader -> leader.discardResults(batch));
-          onDone.accept(batch);
+          admission.release(amount);
+          replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
+          refuseResults(batch);
         });
   }
 
@@ -119,12 +113,12 @@ final class WorkStream implements Session<WorkRequest> {
     Requests.checkLimit(
         "the size of a read in bytes", read.getSerializedSize(), Limits.MAX_MESSAGE_BYTES / 2);
     Requests.checkInputs(read.getKeysList());
-    Runnable refuse = () -> sink.sendResponse(ShardLeader.createReadRefusal(read));
+    Runnable refuse = () -> worker.answerRead(read, Outcome.OUTCOME_NOT_LEADER, List.of());
     ShardReplica replica = shards.getReplica(read.getShard());
     if (replica == null) {
       refuse.run();
     } else {
-      replica.runAsLeader(leader -> leader.receiveRead(worker, read), refuse);
+      replica.runAsLeader(leader -> leader.getRepairs().receiveRead(worker, read), refuse);
     }
   }
 
@@ -133,7 +127,7 @@ final class WorkStream implements Session<WorkRequest> {
     isClosed = true;
     WorkerSession worker = session;
     if (worker != null && shards.getWorkerSessions().removeSession(worker)) {
-      shards.runOnLeaders(leader -> leader.removeWorker(worker));
+      shards.runOnLeaders(leader -> leader.getRepairs().removeWorker(worker));
     }
   }
 }

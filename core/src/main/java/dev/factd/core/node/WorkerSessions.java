@@ -3,7 +3,8 @@ package dev.factd.core.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.core.api.RequestException;
-import dev.factd.core.shard.WorkerSession;
+import dev.factd.core.repair.worker.CrashBackoff;
+import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
@@ -22,6 +23,11 @@ final class WorkerSessions {
 
   // Has each name once for each session that offers it.
   private final Multiset<String> functionNames = HashMultiset.create();
+  private final CrashBackoff crashBackoff = new CrashBackoff();
+
+  CrashBackoff getCrashBackoff() {
+    return crashBackoff;
+  }
 
   Collection<WorkerSession> getAll() {
     return Collections.unmodifiableCollection(sessions);

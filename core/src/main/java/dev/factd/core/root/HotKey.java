@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.wire.CauseProgress;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** Decides how long writes to one key are held, from the repairs that its last write caused. */
@@ -12,19 +13,13 @@ final class HotKey {
   private static final long MIN_HOLD_NANOS = DEFAULT_LIMIT_NANOS / 64;
 
   // Shard leaders report running repairs on every tick, so this much silence means they are done.
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-  // Between two steps of a chain no repair runs, while the commit is logged and sent on.
-  private static final long CHAIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private long publishedNanos;
   private long lastRunningNanos;
-  private long requiredNanos;
-  private int staleDepth;
-  private int committedDepth;
-
-  /** A shard that did not finish the previous repairs has dependents that wait. */
-  private boolean hasWaitingRepairs;
+  // By depth: the longest time in which a shard can repair a dependent. chainMillis is their sum.
+  private final IntArrayList levelMillis = new IntArrayList();
+  private long chainMillis;
 
   /** The publication time that shard leaders were last told. */
   long announcedNanos;
@@ -36,33 +31,28 @@ final class HotKey {
   void recordPublication(long now) {
     publishedNanos = now;
     lastRunningNanos = now;
-    requiredNanos = 0;
-    staleDepth = 0;
-    committedDepth = 0;
-    hasWaitingRepairs = false;
+    levelMillis.clear();
+    chainMillis = 0;
   }
 
   void recordProgress(CauseProgress progress, long now) {
-    if (progress.getIsRunning()) {
-      lastRunningNanos = now;
-    }
-    requiredNanos = Math.max(requiredNanos, progress.getRequiredNanos());
-    // An early report may describe the time before the publication.
-    if (now - publishedNanos > SILENCE_NANOS) {
-      staleDepth = Math.max(staleDepth, progress.getStaleDepth());
-      committedDepth = Math.max(committedDepth, progress.getCommittedDepth());
-      hasWaitingRepairs |= !progress.getIsRunning();
+    lastRunningNanos = now;
+    levelMillis.size(Math.max(levelMillis.size(), progress.getLevelMillisCount()));
+    for (int depth = 0; depth < progress.getLevelMillisCount(); depth++) {
+      int millis = Math.max(levelMillis.getInt(depth), progress.getLevelMillis(depth));
+      chainMillis += millis - levelMillis.set(depth, millis);
     }
   }
 
   boolean isRepairRunning(long now) {
-    return now - lastRunningNanos < (hasWaitingRepairs ? CHAIN_SILENCE_NANOS : SILENCE_NANOS);
+    // One late report must not cost a long chain its progress.
+    return now - lastRunningNanos < Math.max(REPORT_TIMEOUT_NANOS, getChainNanos() / 16);
   }
 
   /** Whether dependents have been VALID for as long as their repair took, or for the limit. */
   boolean isQuiet(long now) {
     return isRepairRunning(now)
-        ? now - publishedNanos >= getLimitNanos(now)
+        ? now - publishedNanos >= getLimitNanos()
         : now - publishedNanos >= Math.min(DEFAULT_LIMIT_NANOS, getWindowNanos());
   }
 
@@ -70,12 +60,14 @@ final class HotKey {
   long getDueNanos(long arrivalNanos, long now) {
     long hold =
         isRepairRunning(now)
-            ? getLimitNanos(now)
+            ? getLimitNanos()
             : Math.min(DEFAULT_LIMIT_NANOS, roundUpHold(getWindowNanos()));
-    long boundary = (Math.floorDiv(arrivalNanos, hold) + 1) * hold;
+    long chainEndNanos = publishedNanos + getChainNanos();
+    boolean awaitsChain = hold > DEFAULT_LIMIT_NANOS && chainEndNanos - arrivalNanos > 0;
+    long boundary = (Math.floorDiv(awaitsChain ? chainEndNanos : arrivalNanos, hold) + 1) * hold;
     // A boundary that passed while the repairs ran is not used: they would get no time as VALID.
-    return hold < DEFAULT_LIMIT_NANOS && boundary - lastRunningNanos < SILENCE_NANOS
-        ? (Math.floorDiv(lastRunningNanos + SILENCE_NANOS, hold) + 1) * hold
+    return hold < DEFAULT_LIMIT_NANOS && boundary - lastRunningNanos < REPORT_TIMEOUT_NANOS
+        ? (Math.floorDiv(lastRunningNanos + REPORT_TIMEOUT_NANOS, hold) + 1) * hold
         : boundary;
   }
 
@@ -83,13 +75,14 @@ final class HotKey {
     return 2 * (lastRunningNanos - publishedNanos);
   }
 
-  /** The limit grows only for a dependency chain that would otherwise never finish. */
-  private long getLimitNanos(long now) {
-    boolean isChainUnfinished =
-        committedDepth < staleDepth && now - publishedNanos > DEFAULT_LIMIT_NANOS * 3 / 4;
-    return isChainUnfinished
-        ? MAX_HOLD_NANOS
-        : Math.max(DEFAULT_LIMIT_NANOS, roundUpHold(requiredNanos));
+  /** The limit grows only for a chain whose own repair takes longer, and never for a backlog. */
+  private long getLimitNanos() {
+    return Math.max(DEFAULT_LIMIT_NANOS, roundUpHold(getChainNanos()));
+  }
+
+  /** Returns the time that the longest chain of repairs needs, with a margin of a quarter. */
+  private long getChainNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(chainMillis) * 5 / 4;
   }
 
   private static long roundUpHold(long nanos) {

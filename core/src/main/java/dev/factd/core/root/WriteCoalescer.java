@@ -99,11 +99,9 @@ final class WriteCoalescer {
   void recordReport(RepairReport report) {
     long now = loop.getNanoTime();
     for (CauseProgress progress : report.getCausesList()) {
-      if (progress.getIsRunning() || hotKeys.containsKey(progress.getKeyHash())) {
-        hotKeys
-            .computeIfAbsent(progress.getKeyHash(), _ -> new HotKey(now))
-            .recordProgress(progress, now);
-      }
+      hotKeys
+          .computeIfAbsent(progress.getKeyHash(), _ -> new HotKey(now))
+          .recordProgress(progress, now);
     }
   }
 

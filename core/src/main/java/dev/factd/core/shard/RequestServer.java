@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.core.notice.SubscriptionRequests;
+import dev.factd.core.wire.FunctionQuery;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.DefineRequest;
@@ -40,7 +41,7 @@ final class RequestServer {
             sender.accept(reply);
           }
         };
-    leader.definitions.onBarrier();
+    leader.repairs.getDefinitions().onBarrier();
     if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
     } else {
@@ -57,9 +58,9 @@ final class RequestServer {
       case DEFINE -> serveDefine(request.getDefine(), replier);
       case COLLISION_QUERY ->
           replier.accept(
-              reply.setDefine(leader.definitions.findCollisions(request.getCollisionQuery())));
-      case FUNCTION_QUERY ->
-          replier.accept(leader.definitions.checkFunctions(request.getFunctionQuery()));
+              reply.setDefine(
+                  leader.repairs.getDefinitions().findCollisions(request.getCollisionQuery())));
+      case FUNCTION_QUERY -> replier.accept(checkFunctions(request.getFunctionQuery()));
       case EXPLAIN ->
           leader.inspector.explain(
               request.getExplain().getKey(),
@@ -74,6 +75,18 @@ final class RequestServer {
     }
   }
 
+  private ShardReply.Builder checkFunctions(FunctionQuery query) {
+    return leader.repairs.hasRoomForFunctions(query.getFunctionsList())
+        ? ShardReply.newBuilder()
+        : createErrorReply(
+            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+            String.format(
+                Locale.ROOT,
+                "shard %d would have more than %d functions with a stale fact or a worker; put what varies between facts in their parameters",
+                leader.shard,
+                Limits.MAX_FUNCTION_COUNT));
+  }
+
   private void serveDefine(DefineRequest request, Consumer<ShardReply.Builder> replier) {
     if (leader.log.isFull()) {
       replier.accept(
@@ -82,7 +95,7 @@ final class RequestServer {
     }
     try {
       ShardReply.Builder reply =
-          ShardReply.newBuilder().setDefine(leader.definitions.define(request));
+          ShardReply.newBuilder().setDefine(leader.repairs.getDefinitions().define(request));
       leader.log.afterApplied(() -> replier.accept(reply), () -> refuseRequest(replier));
     } catch (RequestException e) {
       replier.accept(ShardReply.newBuilder().setError(e.getDetail()));

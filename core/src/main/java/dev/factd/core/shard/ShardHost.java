@@ -4,6 +4,8 @@ import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.notice.ConsumerRegistry;
+import dev.factd.core.repair.worker.CrashBackoff;
+import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.wire.PeerMessage;
@@ -27,6 +29,8 @@ public interface ShardHost {
   void sendToLeader(int groupId, PeerMessage message);
 
   Collection<WorkerSession> getWorkerSessions();
+
+  CrashBackoff getCrashBackoff();
 
   ConsumerRegistry getConsumers();
 

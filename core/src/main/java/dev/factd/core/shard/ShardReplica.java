@@ -127,7 +127,7 @@ public final class ShardReplica implements StateMachine {
             .setTerm(current.term)
             .addAllVoters(members.members().voters())
             .setSweptRevision(store.getSweptRevision())
-            .setFunctionCount(current.workers.getFunctionCount())
+            .setFunctionCount(current.repairs.getFunctionCount())
             .setReachedGeneration(reached.generation)
             .setReachedPosition(
                 EntryPosition.newBuilder()
@@ -139,7 +139,7 @@ public final class ShardReplica implements StateMachine {
   /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */
   public int getStaleCount() {
     ShardLeader current = leader;
-    return current == null ? 0 : current.tasks.getCount();
+    return current == null ? 0 : current.repairs.getStaleCount();
   }
 
   /** Runs {@code action} on the shard loop if this replica leads. */
@@ -216,7 +216,7 @@ public final class ShardReplica implements StateMachine {
   public void transferLeadershipIfIdle(int nodeId) {
     runAsLeader(
         current -> {
-          if (current.isNearlyIdle()) {
+          if (current.repairs.isNearlyIdle()) {
             getGroup().transferLeadership(nodeId);
           }
         });

@@ -33,8 +33,7 @@ class WriteCoalescerTest {
       String key = "rate/" + index;
       CauseProgress.Builder progress =
           CauseProgress.newBuilder().setKeyHash(KeyHash.of(KeyHash.EVIDENCE, key));
-      coalescer.recordReport(
-          RepairReport.newBuilder().addCauses(progress.setIsRunning(true)).build());
+      coalescer.recordReport(RepairReport.newBuilder().addCauses(progress).build());
       coalescer.submitWrite(WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build());
       mergingWrite.addChanges(createPut(key, index < 7 ? VALUE : ByteString.EMPTY));
     }

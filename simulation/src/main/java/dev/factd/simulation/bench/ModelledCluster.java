@@ -188,16 +188,15 @@ final class ModelledCluster {
     @Override
     public void sendDeferrableResponse(R response, long maxDelayNanos) {
       unsentResponses.add(response);
-      if (unsentResponses.size() == 1) {
-        long earlierFlushCount = flushCount;
-        loop.schedule(
-            maxDelayNanos,
-            () -> {
-              if (flushCount == earlierFlushCount) {
-                flushResponses();
-              }
-            });
-      }
+
+      long earlierFlushCount = flushCount;
+      loop.schedule(
+          maxDelayNanos,
+          () -> {
+            if (flushCount == earlierFlushCount) {
+              flushResponses();
+            }
+          });
     }
 
     @Override

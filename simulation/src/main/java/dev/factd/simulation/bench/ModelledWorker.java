@@ -18,10 +18,9 @@ import dev.factd.protocol.WorkerHello;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,19 +28,19 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** One SDK worker: its slots, its queue of leases, its result batches and its flow control. */
+/** One SDK worker: its slots, its queue of leases, and its result batches. */
 final class ModelledWorker {
   private static final int URGENT_PRIORITY = 2;
   private static final long TICK_NANOS = 10 * MILLISECOND;
   private static final long HEARTBEAT_NANOS = 75 * MILLISECOND;
-  private static final long PREFETCH_NANOS = 20 * MILLISECOND;
+  private static final long MIN_FLUSH_INTERVAL_NANOS = MILLISECOND;
   private static final long MAX_QUEUE_NANOS = 100 * MILLISECOND;
 
   private static final class Task {
     final FunctionRun function;
     final Connection connection;
     int priority;
-    long queuedNanos;
+    long receivedNanos;
     boolean isBlockingSlot;
 
     Task(FunctionRun function, Connection connection) {
@@ -59,12 +58,12 @@ final class ModelledWorker {
   private final PriorityQueue<Task> queue =
       new PriorityQueue<>(
           Comparator.<Task>comparingInt(task -> -task.priority)
-              .thenComparingLong(task -> task.queuedNanos));
-  private final int[] leaseCountsByShard;
-  private final int[] peakCountsByShard;
+              .thenComparingLong(task -> task.receivedNanos));
   private int busySlotCount;
-  private int capacityPerShard;
-  private double meanComputeNanos = 1;
+  private int heldLeaseCount;
+  private int unflushedCount;
+  private long slotFreedNanos;
+  private boolean isSaturated;
   private long lastFlushNanos;
   private boolean isFlushScheduled;
 
@@ -72,8 +71,7 @@ final class ModelledWorker {
     this.run = run;
     this.scheduler = run.scheduler;
     this.slotCount = slotCount;
-    leaseCountsByShard = new int[run.getTopology().getShardsCount()];
-    peakCountsByShard = leaseCountsByShard.clone();
+
     WorkerHello.Builder hello =
         WorkerHello.newBuilder()
             .setWorkerName("worker-" + workerIndex)
@@ -81,7 +79,6 @@ final class ModelledWorker {
     run.getWorkload()
         .facts()
         .forEach(family -> hello.addFunctionsBuilder().setFunction(family.name()).setVersion(1));
-    updateCapacity();
     for (int nodeId = 0; nodeId < run.cluster.getNodeCount(); nodeId++) {
       connections.add(new Connection(nodeId, hello.build()));
     }
@@ -89,31 +86,31 @@ final class ModelledWorker {
   }
 
   private void runTick() {
-    updateCapacity();
-    long nowNanos = scheduler.getTimeNanos();
-    for (Task task :
-        queue.stream().filter(each -> nowNanos - each.queuedNanos > MAX_QUEUE_NANOS).toList()) {
-      queue.remove(task);
-      task.connection.addResult(task, task.function.createRelease());
+    long cutoffNanos = scheduler.getTimeNanos() - MAX_QUEUE_NANOS;
+    if (slotFreedNanos < cutoffNanos) {
+      for (Task task : queue.stream().filter(each -> each.receivedNanos < cutoffNanos).toList()) {
+        setSaturated(true);
+        queue.remove(task);
+        task.connection.addResult(task, task.function.createRelease());
+      }
     }
+    flushConnections();
     connections.forEach(Connection::sendHeartbeatIfDue);
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
-  /** The shards with work together get one lease for each slot, plus the prefetch. */
-  private void updateCapacity() {
-    IntSummaryStatistics peaks = Arrays.stream(peakCountsByShard).summaryStatistics();
-    Arrays.setAll(peakCountsByShard, shard -> leaseCountsByShard[shard]);
-    double targetCount =
-        slotCount + Math.min(8192, (double) (slotCount * PREFETCH_NANOS) / meanComputeNanos);
-    double evenCount = Math.min(targetCount, 6.0 * slotCount) / leaseCountsByShard.length;
-    double busiestCount =
-        peaks.getMax() * Math.min(2, targetCount / (double) Math.max(1, peaks.getSum()));
-    capacityPerShard = (int) Math.ceil(Math.max(evenCount, busiestCount));
+  private void setSaturated(boolean isNowSaturated) {
+    if (isSaturated != isNowSaturated) {
+      isSaturated = isNowSaturated;
+      for (Connection connection : connections) {
+        connection.unsent.setSlotCount(isSaturated ? 0 : slotCount);
+        connection.sendRequest();
+      }
+    }
   }
 
   private void enqueueTask(Task task) {
-    task.queuedNanos = scheduler.getTimeNanos();
+    task.receivedNanos = scheduler.getTimeNanos();
     queue.add(task);
   }
 
@@ -137,15 +134,17 @@ final class ModelledWorker {
     scheduler.schedule(
         sleepNanos,
         () -> {
-          meanComputeNanos += ((double) Math.max(1, sleepNanos) - meanComputeNanos) / 256;
+          slotFreedNanos = scheduler.getTimeNanos();
           task.connection.addResult(task, task.function.createResult());
           busySlotCount--;
           fillSlots();
+          setSaturated(isSaturated && heldLeaseCount >= slotCount);
         });
   }
 
   private void flushConnections() {
     isFlushScheduled = false;
+    unflushedCount = 0;
     lastFlushNanos = scheduler.getTimeNanos();
     connections.stream().filter(Connection::hasUnsentItems).forEach(Connection::sendRequest);
   }
@@ -153,9 +152,9 @@ final class ModelledWorker {
   private final class Connection {
     private final ModelledCluster.Stream<WorkRequest, WorkResponse> stream;
     private final WorkRequest.Builder unsent = WorkRequest.newBuilder();
-    private final Map<Integer, ResultBatch.Builder> unsentResults = new TreeMap<>();
+    private final Map<Task, Result> unsentResults = new LinkedHashMap<>();
     private int leaseCount;
-    private int sentCapacity;
+
     private long sentNanos;
 
     Connection(int nodeId, WorkerHello hello) {
@@ -169,7 +168,7 @@ final class ModelledWorker {
                 run.counters.workerMessages.add(1);
                 run.counters.workerBytes.add(byteCount);
               });
-      unsent.setHello(hello);
+      unsent.setHello(hello).setSlotCount(slotCount);
       sendRequest();
     }
 
@@ -193,6 +192,8 @@ final class ModelledWorker {
           task.priority = URGENT_PRIORITY;
           if (isQueued) {
             queue.add(task);
+          } else if (hasUnsentItems()) {
+            sendRequest();
           }
         }
       }
@@ -205,10 +206,8 @@ final class ModelledWorker {
         tasks.put(task.function.id, task);
         enqueueTask(task);
       }
-      int shard = batch.getShard();
       leaseCount += batch.getLeasesCount();
-      leaseCountsByShard[shard] += batch.getLeasesCount();
-      peakCountsByShard[shard] = Math.max(peakCountsByShard[shard], leaseCountsByShard[shard]);
+      heldLeaseCount += batch.getLeasesCount();
     }
 
     private void handleRead(ReadResponse read) {
@@ -217,6 +216,7 @@ final class ModelledWorker {
       task.function.addInputs(read.getInputsList());
       if (read.getOutcome() != Outcome.OUTCOME_ACCEPTED) {
         busySlotCount -= task.isBlockingSlot ? 1 : 0;
+        heldLeaseCount--;
         finishTask(id, read.getOutcome(), 0);
       } else if (task.isBlockingSlot) {
         runInSlot(task);
@@ -228,41 +228,28 @@ final class ModelledWorker {
     private void finishTask(Job.Id id, Outcome outcome, long version) {
       Objects.requireNonNull(tasks.remove(id)).function.recordOutcome(outcome, version);
       leaseCount--;
-      leaseCountsByShard[id.shard()]--;
     }
 
     private void addResult(Task task, Result result) {
-      Job.Id id = task.function.id;
-      unsentResults
-          .computeIfAbsent(
-              id.shard(), shard -> ResultBatch.newBuilder().setShard(shard).setTerm(id.term()))
-          .addResults(result);
+      heldLeaseCount--;
+      unsentResults.put(task, result);
       flushWhenDue(task.priority == URGENT_PRIORITY);
     }
 
-    /** Results may wait while the slots have queued leases. */
+    /** Results wait until they outnumber the queued leases, or for the next tick. */
     private void flushWhenDue(boolean isUrgent) {
       if (isUrgent) {
         sendRequest();
-      } else if (!isFlushScheduled) {
+      } else if (++unflushedCount >= queue.size() && !isFlushScheduled) {
         isFlushScheduled = true;
-        long queuedNanos = (long) (queue.size() * meanComputeNanos / slotCount);
-        long intervalNanos = Math.clamp(queuedNanos / 2, 2 * MILLISECOND, 5 * MILLISECOND);
         scheduler.schedule(
-            lastFlushNanos + intervalNanos - scheduler.getTimeNanos(),
+            lastFlushNanos + MIN_FLUSH_INTERVAL_NANOS - scheduler.getTimeNanos(),
             ModelledWorker.this::flushConnections);
       }
     }
 
     private void sendHeartbeatIfDue() {
-      boolean isCapacityTooLow =
-          capacityPerShard > sentCapacity
-              && leaseCount >= sentCapacity
-              && busySlotCount < slotCount;
-      boolean isCapacityTooHigh = capacityPerShard < sentCapacity / 2 && leaseCount == 0;
-      if (isCapacityTooLow
-          || isCapacityTooHigh
-          || (leaseCount > 0 && scheduler.getTimeNanos() - sentNanos >= HEARTBEAT_NANOS)) {
+      if (leaseCount > 0 && scheduler.getTimeNanos() - sentNanos >= HEARTBEAT_NANOS) {
         sendRequest();
       }
     }
@@ -272,11 +259,21 @@ final class ModelledWorker {
     }
 
     private void sendRequest() {
-      unsentResults.values().forEach(unsent::addResults);
-      stream.sendRequest(unsent.setCapacityPerShard(capacityPerShard).build());
+      Map<Integer, ResultBatch.Builder> batches = new TreeMap<>();
+      unsentResults.forEach(
+          (task, result) -> {
+            Job.Id id = task.function.id;
+            long heldMicros = (scheduler.getTimeNanos() - task.receivedNanos) / 1000;
+            batches
+                .computeIfAbsent(
+                    id.shard(),
+                    shard -> ResultBatch.newBuilder().setShard(shard).setTerm(id.term()))
+                .addResults(result.toBuilder().setHeldMicros(heldMicros));
+          });
+      batches.values().forEach(unsent::addResults);
+      stream.sendRequest(unsent.setHeldLeaseCount(heldLeaseCount).build());
       unsentResults.clear();
       unsent.clear();
-      sentCapacity = capacityPerShard;
       sentNanos = scheduler.getTimeNanos();
     }
   }

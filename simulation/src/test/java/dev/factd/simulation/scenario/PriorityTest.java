@@ -5,7 +5,6 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.protocol.Outcome;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import java.util.List;
@@ -88,25 +87,6 @@ class PriorityTest {
       context.waitUntil(() -> !worker.getPromotedIds().isEmpty());
 
       assertThat(worker.getPromotedIds()).containsExactly(job.getId());
-    }
-  }
-
-  @SeededTest
-  void awaitedResultOvertakesTheQueuedResultsOfItsWorker(long seed) {
-    try (TestCluster context = new TestCluster(seed)) {
-      STORM_KEYS.forEach(key -> context.defineFact(key, Key.ofEvidence("rate")));
-      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
-      worker.setCapacity(STORM_KEYS.size());
-      List<Job> jobs = STORM_KEYS.stream().map(_ -> worker.takeJob()).toList();
-      var lookup = context.startLookup(0, jobs.getLast().getKey(), 30_000);
-      context.waitUntil(() -> !worker.getPromotedIds().isEmpty());
-
-      for (var outcome : worker.startCommits(jobs)) {
-        assertThat(context.waitFor(outcome)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
-      }
-
-      // A shard numbers its commits in order.
-      assertThat(context.waitFor(lookup).getVersion()).isBetween(1L, STORM_KEYS.size() - 32L);
     }
   }
 

@@ -156,7 +156,7 @@ class RepairTest extends SharedClusterTestBase {
             assertThat(explanation.getRepairState()).isEqualTo(REPAIR_STATE_BACKOFF);
             assertThat(explanation.getAttemptCount()).isGreaterThanOrEqualTo(3);
           });
-      assertThat(client.lookup(crashingKey).getVersion()).isEqualTo(oldVersion);
+      assertThat(client.explain(crashingKey).getCommitVersion()).isEqualTo(oldVersion);
 
       client.delete(crashingKey);
       cluster.waitForValue(crashingKey, 2);

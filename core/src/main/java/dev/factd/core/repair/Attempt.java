@@ -1,0 +1,35 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.repair.worker.Offer;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import org.jspecify.annotations.Nullable;
+
+/** What the last unsuccessful run of a task read. Its outcome holds until the closure changes. */
+final class Attempt {
+  Closure closure;
+
+  /** Input facts that the run asked for while they were not VALID. */
+  LongSet requiredInputs = LongSets.EMPTY_SET;
+
+  /** The runs that failed or lost their lease. */
+  int count;
+
+  /** The leases that expired, or whose stream ended. */
+  int lostLeaseCount;
+
+  @Nullable String failure;
+
+  /** The worker in which the function last threw. */
+  @Nullable Offer failedOffer;
+
+  /** Set while the task's cycle probes return. */
+  @Nullable String cycleFailure;
+
+  int unansweredProbeCount;
+
+  Attempt(Closure closure) {
+    this.closure = closure;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.factd.core.repair;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** A changed key, and the repairs that it has caused in one shard. */
+final class Cause {
+  /** A key that changes again within this time is churning. It exceeds the default hold. */
+  static final long CHURN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** A slower function starts at any time: its rejected results lengthen the hold. */
+  private static final long MAX_DEFERRED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How long after its deadline a publication is still expected. */
+  private static final long PUBLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final int MAX_LEVEL_COUNT = 4096;
+
+  final long keyHash;
+
+  /** The causes of tasks that depend on this key too. */
+  final Set<Cause> linkedCauses = new LinkedHashSet<>(0);
+
+  /** By depth: the longest time in which a dependent of the last change can be repaired. */
+  final IntArrayList levelMillis = new IntArrayList();
+
+  long version;
+  long changedNanos;
+
+  /** When {@link CauseTable} next checks whether it can drop this cause. */
+  long expiryNanos;
+
+  boolean isChurning;
+  // Invariant: activeCount <= taskCount.
+  int taskCount;
+  int activeCount;
+  private long deadlineNanos;
+  private boolean hasDeadline;
+
+  Cause(long keyHash, long version, long now) {
+    this.keyHash = keyHash;
+    this.version = version;
+    this.changedNanos = now;
+    this.expiryNanos = now + CHURN_INTERVAL_NANOS;
+  }
+
+  void recordChange(long newVersion, long now) {
+    isChurning = activeCount > 0 || now - changedNanos < CHURN_INTERVAL_NANOS;
+    version = newVersion;
+    changedNanos = now;
+    hasDeadline = false;
+    levelMillis.clear();
+  }
+
+  void recordLevelTime(int depth, long nanos) {
+    int index = Math.min(depth, MAX_LEVEL_COUNT - 1);
+    levelMillis.size(Math.max(levelMillis.size(), index + 1));
+    levelMillis.set(index, Math.max(levelMillis.getInt(index), (int) (nanos / 1_000_000)));
+  }
+
+  /** Whether a repair that depends on the key is making progress. */
+  boolean isActive() {
+    linkedCauses.removeIf(linked -> linked.activeCount == 0);
+    return activeCount > 0 || !linkedCauses.isEmpty();
+  }
+
+  /** The root leader will publish the key's next change at {@code nanos}. */
+  void setDeadline(long nanos) {
+    hasDeadline = true;
+    deadlineNanos = nanos;
+  }
+
+  /** Whether a run that takes {@code runNanos} would end before the key changes again. */
+  boolean canFinish(long runNanos, long now) {
+    long remainingNanos = deadlineNanos - now;
+    return !hasDeadline
+        || remainingNanos > Math.min(runNanos, MAX_DEFERRED_RUN_NANOS)
+        || remainingNanos < -PUBLICATION_DELAY_NANOS;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/** The keys that have recently caused repairs. It reports their progress to the root leader. */
+final class CauseTable {
+  private static final int MAX_REPORTED_COUNT = 1024;
+
+  /** Most repairs of a single change end within this time, and need no report. */
+  private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private final LeaderTerm term;
+  // In order of expiryNanos.
+  private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
+  // The latest first. May hold causes that are no longer active.
+  private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
+
+  CauseTable(LeaderTerm term) {
+    this.term = term;
+  }
+
+  /** Returns the cause for a key hash, or for one of the pseudo-keys of {@link StaleFinder}. */
+  Cause getCause(long keyHash) {
+    long version = isKey(keyHash) ? term.evidence().getVersion(keyHash) : 0;
+    Cause cause = causes.get(keyHash);
+    if (cause == null) {
+      cause = new Cause(keyHash, version, term.loop().getNanoTime());
+      causes.put(keyHash, cause);
+    } else if (version > cause.version) {
+      cause.recordChange(version, term.loop().getNanoTime());
+      activeCauses.addFirst(cause);
+    }
+    return cause;
+  }
+
+  static boolean isKey(long causeHash) {
+    return KeyHash.getKind(causeHash) != KeyHash.SEGMENT;
+  }
+
+  void addActiveCount(Cause cause, int delta) {
+    if (cause.activeCount == 0 && isKey(cause.keyHash)) {
+      activeCauses.addFirst(cause);
+    }
+    cause.activeCount += delta;
+  }
+
+  /** Notes that a dependent of {@code cause} has a task of {@code other}. */
+  void linkCauses(Cause cause, Cause other) {
+    if (!cause.equals(other) && cause.linkedCauses.add(other)) {
+      activeCauses.addFirst(cause);
+    }
+  }
+
+  void applySchedule(PublicationSchedule schedule) {
+    long now = term.loop().getNanoTime();
+    for (Map.Entry<Long, Long> entry : schedule.getRemainingNanosMap().entrySet()) {
+      Cause cause = causes.get((long) entry.getKey());
+      if (cause != null) {
+        cause.setDeadline(now + entry.getValue());
+      }
+    }
+  }
+
+  /** Drops the causes that have no task, and that changed too long ago to be churning. */
+  void dropExpiredCauses(long now) {
+    while (!causes.isEmpty() && now - causes.get(causes.firstLongKey()).expiryNanos >= 0) {
+      Cause cause = causes.removeFirst();
+      if (cause.taskCount > 0 || now - cause.changedNanos < Cause.CHURN_INTERVAL_NANOS) {
+        cause.expiryNanos = now + Cause.CHURN_INTERVAL_NANOS;
+        causes.put(cause.keyHash, cause);
+      } else if (activeCauses.size() > MAX_REPORTED_COUNT) {
+        activeCauses.remove(cause);
+      }
+    }
+  }
+
+  /** Describes the keys whose repairs are making progress. */
+  RepairReport createReport(long now) {
+    RepairReport.Builder report = RepairReport.newBuilder();
+    Iterator<Cause> iterator = activeCauses.iterator();
+    while (iterator.hasNext() && report.getCausesCount() < MAX_REPORTED_COUNT) {
+      Cause cause = iterator.next();
+      if (!cause.isActive()) {
+        iterator.remove();
+      } else if (cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS) {
+        report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis);
+      }
+    }
+    return report.build();
+  }
+}

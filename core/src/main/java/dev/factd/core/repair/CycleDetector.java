@@ -1,0 +1,124 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.repair.input.ShardChannels;
+import dev.factd.core.repair.input.ShardRouter;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CycleProbe;
+import dev.factd.core.wire.ShardMessageKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds tasks that wait for each other, across shards. A task that has waited for long sends a
+ * probe along the inputs that block it. If every input of the cycle is required, the task fails,
+ * and the others inherit its failure. Otherwise a task that waits for a mere hint runs without it.
+ */
+final class CycleDetector {
+  // The inputs of stored commits form no cycle, so a task that has run since is probed sooner.
+  private static final long FIRST_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // The cost of probing is thus independent of the backlog.
+  private static final int MAX_PROBES_PER_TICK = 16;
+  private static final int MAX_UNANSWERED_PROBE_COUNT = 4;
+  private static final int MAX_NAMED_KEYS = 64;
+
+  private final LeaderTerm term;
+  private final TaskTable tasks;
+  private final InputWaits waits;
+  private final ShardChannels channels;
+  private final TaskTimers timers;
+
+  CycleDetector(LeaderTerm term, ShardRouter router, TaskTable tasks, InputWaits waits) {
+    this.term = term;
+    this.tasks = tasks;
+    this.waits = waits;
+    this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_PROBES);
+    this.timers = new TaskTimers(term.loop());
+  }
+
+  /** Probes with growing delays while the task stays WAITING. */
+  void watchTask(Task task) {
+    if (task.state == Task.State.WAITING) {
+      scheduleProbe(task, task.hints == null ? MAX_PROBE_NANOS : FIRST_PROBE_NANOS);
+    }
+  }
+
+  private void scheduleProbe(Task task, long delayNanos) {
+    timers.addTimer(
+        task,
+        delayNanos,
+        () -> {
+          scheduleProbe(task, Math.min(MAX_PROBE_NANOS, 2 * delayNanos));
+          startProbe(task);
+        });
+  }
+
+  private void startProbe(Task task) {
+    FactRecord record = Objects.requireNonNull(term.log().getLatest(task.hash));
+    forwardProbe(task, CycleProbe.newBuilder().addPath(record.getKeyText()));
+    Attempt attempt = task.attempt;
+    if (attempt != null
+        && attempt.cycleFailure != null
+        && ++attempt.unansweredProbeCount > MAX_UNANSWERED_PROBE_COUNT) {
+      attempt.cycleFailure = null;
+      waits.advanceWait(task);
+    }
+  }
+
+  void receiveProbe(CycleProbe probe) {
+    List<String> path = probe.getPathList();
+    long originHash = KeyHash.of(KeyHash.FACT, path.getFirst());
+    Task task = tasks.get(KeyHash.of(KeyHash.FACT, path.getLast()));
+    if (task == null || task.state != Task.State.WAITING) {
+      return;
+    }
+    if (probe.getIsSecondLap() && isBlockedByHint(task)) {
+      waits.skipMissingInputs(task);
+    } else if (task.hash != originHash) {
+      // Only the probe of the highest hash returns, so a long chain costs few messages.
+      if (task.hash < originHash && path.indexOf(path.getLast()) == path.size() - 1) {
+        forwardProbe(task, probe.toBuilder());
+      }
+    } else if (isBlockedByHint(task)) {
+      waits.skipMissingInputs(task);
+    } else if (probe.getHasHint()) {
+      forwardProbe(task, CycleProbe.newBuilder().addPath(path.getFirst()).setIsSecondLap(true));
+    } else {
+      reportCycle(task, path);
+    }
+  }
+
+  private void reportCycle(Task task, List<String> path) {
+    List<String> keys = path.subList(0, Math.min(path.size(), MAX_NAMED_KEYS));
+    String rest = keys.size() < path.size() ? " -> ... (" + (path.size() - 1) + " facts)" : "";
+    Attempt attempt = Objects.requireNonNull(task.attempt);
+    attempt.cycleFailure = "dependency cycle: " + String.join(" -> ", keys) + rest;
+    attempt.unansweredProbeCount = 0;
+    waits.advanceWait(task);
+  }
+
+  private void forwardProbe(Task task, CycleProbe.Builder probe) {
+    RequestedInput blocker = getBlocker(task);
+    probe.addPath(blocker.getRef().getKeyText());
+    probe.setHasHint(probe.getHasHint() || isBlockedByHint(task));
+    channels.getChannel(blocker.getShard()).getBuilder(32 * probe.getPathCount()).addProbes(probe);
+  }
+
+  private boolean isBlockedByHint(Task task) {
+    return task.attempt == null
+        || !task.requiresInput(getBlocker(task).getRef().getHash())
+        || !term.store().getSegments().isCurrent(task.attempt.closure);
+  }
+
+  private static RequestedInput getBlocker(Task task) {
+    return Objects.requireNonNull(task.inputWait).getBlocker();
+  }
+
+  void tick(long now) {
+    timers.runDueActions(now, MAX_PROBES_PER_TICK);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.factd.core.repair;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.repair.input.ShardRouter;
+import dev.factd.core.root.RootRecord;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.CollisionQuery;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.Notice;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes first definitions, and copies redefinitions and deletes from the root log to the shard.
+ */
+public final class Definitions {
+  private final LeaderTerm term;
+  private final ShardRouter router;
+  private final TaskTable tasks;
+  private final LeaseTable leases;
+  private final DependencyIndex index;
+  private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  // Until a barrier completes in this term, this node's evidence table may lack a delete that an
+  // earlier leader logged. A redefinition of an absent fact is deferred until then.
+  private final LongLinkedOpenHashSet deferredHashes = new LongLinkedOpenHashSet();
+  private boolean hasPassedBarrier;
+
+  Definitions(
+      LeaderTerm term,
+      ShardRouter router,
+      TaskTable tasks,
+      LeaseTable leases,
+      DependencyIndex index) {
+    this.term = term;
+    this.router = router;
+    this.tasks = tasks;
+    this.leases = leases;
+    this.index = index;
+  }
+
+  /** Call after a barrier that started in this term. */
+  public void onBarrier() {
+    hasPassedBarrier = true;
+    while (!deferredHashes.isEmpty()) {
+      applyDefinitionChange(deferredHashes.removeFirstLong());
+    }
+  }
+
+  /** Whether every root row that was passed to {@link #applyDefinitionChange} is logged. */
+  boolean hasLoggedAllChanges() {
+    return deferredHashes.isEmpty();
+  }
+
+  /** The response holds once everything written so far has applied. Throws REQUEST_EXPIRED. */
+  public DefineResponse define(DefineRequest request) {
+    // Read before the root rows, so that a redefinition in between is applied later.
+    long revision = term.evidence().getRevision();
+    DefineResponse.Builder response = DefineResponse.newBuilder();
+    for (Definition definition : request.getDefinitionsList()) {
+      long hash = KeyHash.of(KeyHash.FACT, definition.getKey());
+      // The node loop may have applied a delete since, which must not delete the new fact too.
+      long definitionRevision = Math.max(revision, applyDefinitionChange(hash));
+      FactRecord existing = term.log().getLatest(hash);
+      if (existing == null) {
+        if (wasDeletedAfter(request.getBaseRevision(), hash)) {
+          continue; // The call took effect before that delete.
+        }
+        writeDefinition(hash, term.encoder().create(hash, definition, definitionRevision));
+        response.setCreatedCount(response.getCreatedCount() + 1);
+      } else if (!existing.getDefinition().equals(withoutHints(definition))) {
+        response.addConflictingKeys(definition.getKey());
+      }
+    }
+    return response.build();
+  }
+
+  private boolean wasDeletedAfter(long baseRevision, long hash) {
+    if (baseRevision == 0) {
+      return false;
+    }
+    RootRecord row = term.evidence().getRecord(hash);
+    if (row != null && row.isDeleted()) {
+      return row.valueVersion() > baseRevision;
+    }
+    if (term.evidence().hasDroppedTombstonesAfter(baseRevision)) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
+          "base_revision " + baseRevision + " is older than the last sweep of tombstones");
+    }
+    return false;
+  }
+
+  /** Lists the keys that have the hash of another fact of this shard. */
+  public DefineResponse findCollisions(CollisionQuery query) {
+    DefineResponse.Builder response = DefineResponse.newBuilder();
+    for (String key : query.getKeysList()) {
+      long hash = KeyHash.of(KeyHash.FACT, key);
+      applyDefinitionChange(hash);
+      FactRecord record = term.log().getLatest(hash);
+      if (record != null && !record.getKeyText().equals(key)) {
+        response.addConflictingKeys(key);
+      }
+    }
+    return response.build();
+  }
+
+  private static Definition withoutHints(Definition definition) {
+    return definition.toBuilder().clearInputHints().build();
+  }
+
+  /**
+   * Logs the root log's last redefinition or delete of the fact, if this shard has not yet. Returns
+   * its revision, or 0.
+   */
+  public long applyDefinitionChange(long hash) {
+    RootRecord row = term.evidence().getRecord(hash);
+    if (row == null || row.valueVersion() == 0) {
+      return 0;
+    }
+    applyRow(hash, row);
+    return row.valueVersion();
+  }
+
+  private void applyRow(long hash, RootRecord row) {
+    byte[] key = row.key().toByteArray();
+    if (router.getShard(InputRef.of(KeyHash.FACT, key)) != term.shard()) {
+      return;
+    }
+    FactRecord record = term.log().getLatest(hash);
+    if (record != null
+        && (record.getDefinitionRevision() >= row.valueVersion() || !record.hasKey(key))) {
+      return;
+    }
+    if (record == null && row.valueVersion() <= term.store().getSweptRevision()) {
+      // The shard applied this row before its sweep, so a later delete removed the fact. This
+      // node's root replica lags, and may catch up from a snapshot without that tombstone.
+      return;
+    }
+    if (record == null && !row.isDeleted() && !hasPassedBarrier) {
+      deferredHashes.add(hash);
+    } else if (!row.isDeleted()) {
+      Definition definition = parseDefinition(row);
+      writeDefinition(
+          hash,
+          record == null
+              ? term.encoder().create(hash, definition, row.valueVersion())
+              : term.encoder().redefine(record, definition, row.valueVersion()));
+    } else if (record != null) {
+      Notice.Builder notice =
+          Notice.newBuilder()
+              .setKeyBytes(record.getKey())
+              .setRevision(row.valueVersion())
+              .setIsDeleted(true);
+      replaceFact(hash, null, notice);
+      index.indexFact(hash, closureBuilder.expandClosure(record), null);
+    }
+  }
+
+  private static Definition parseDefinition(RootRecord row) {
+    try {
+      return Definition.parseFrom(row.value());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("undecodable definition at revision " + row.version(), e);
+    }
+  }
+
+  private void writeDefinition(long hash, FactRecord record) {
+    replaceFact(hash, record, null);
+    tasks.ensureTask(record, StaleFinder.DEFINITION_KEY);
+  }
+
+  private void replaceFact(
+      long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
+    Task task = tasks.get(hash);
+    if (task != null) {
+      leases.cancelTask(task);
+    }
+    term.log().writeFact(hash, record, notice);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.repair.input.InputSubscriber;
+import dev.factd.core.repair.input.InputWait;
+import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.wire.InputStatus;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Makes tasks wait for their input facts. An input is <em>required</em> if a run has asked for it,
+ * and the task then inherits its failure. Any other input is only a hint, since the next run may
+ * not read it, so the task waits for it only while its repair makes progress.
+ */
+final class InputWaits {
+  /** After this many waits the inputs keep going stale, and only a run shows which are needed. */
+  private static final byte MAX_WAIT_COUNT = 3;
+
+  private final TaskTable tasks;
+  private final InputSubscriber subscriber;
+  // May hold tasks that have moved on.
+  private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
+
+  InputWaits(TaskTable tasks, InputSubscriber subscriber) {
+    this.tasks = tasks;
+    this.subscriber = subscriber;
+  }
+
+  static boolean mayWait(Task task) {
+    return task.waitCount < MAX_WAIT_COUNT;
+  }
+
+  void startWait(Task task, List<InputRef> missingInputs) {
+    tasks.setState(task, Task.State.WAITING);
+    InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
+    task.inputWait = wait;
+    task.waitCount++;
+    if (task.attempt != null) {
+      task.attempt.cycleFailure = null;
+      missingInputs.sort(Comparator.comparing(input -> !task.requiresInput(input.getHash())));
+    }
+    missingInputs.forEach(input -> wait.addInput(input, task.readLevel, false));
+    advanceWait(task);
+  }
+
+  /** Copies the status of the first input that the WAITING task lacks, or queues the task. */
+  void advanceWait(Task task) {
+    InputWait wait = Objects.requireNonNull(task.inputWait);
+    RequestedInput blocker = wait.advance(input -> isNeeded(task, input));
+    Attempt attempt = task.attempt;
+    if (attempt != null && !attempt.requiredInputs.isEmpty()) {
+      boolean isRequired = blocker != null && task.requiresInput(blocker.getRef().getHash());
+      String inherited = blocker == null ? null : blocker.getFailure();
+      tasks.setFailure(
+          task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
+    }
+    if (blocker != null) {
+      tasks.setActive(task, !blocker.isBlocked() && task.getFailure() == null);
+      if (hasUndefinedInput(task)) {
+        tasksWithUndefinedInput.add(task);
+      }
+    } else if (wait.areAllDelivered()) {
+      tasks.enqueue(task, true);
+    } else {
+      skipMissingInputs(task);
+    }
+  }
+
+  static boolean isNeeded(Task task, RequestedInput input) {
+    return !input.isBlocked() || task.requiresInput(input.getRef().getHash());
+  }
+
+  /** Lets a WAITING task run with the inputs that are VALID. */
+  void skipMissingInputs(Task task) {
+    task.waitCount = MAX_WAIT_COUNT;
+    tasks.enqueue(task, true);
+  }
+
+  static boolean hasUndefinedInput(Task task) {
+    return task.inputWait != null
+        && task.inputWait.getBlocker().getStatus() == InputStatus.INPUT_STATUS_UNDEFINED;
+  }
+
+  int countTasksWithUndefinedInput() {
+    tasksWithUndefinedInput.removeIf(task -> !hasUndefinedInput(task));
+    return tasksWithUndefinedInput.size();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.factd.core.repair;
+
+/** The leases of one task that ended through no fault of its function. */
+final class LeaseHistory {
+  /** Results that were rejected because an input had changed. */
+  int supersededCount;
+
+  /** The compute time of the last such result. */
+  long supersededComputeNanos;
+
+  /** Leases that were taken from a silent worker before they expired. */
+  int takeoverCount;
+
+  /** Leases that were ended when an input changed, since the last rejected result. */
+  int preemptionCount;
+
+  /** The counter of the preempted lease whose function may still hold a slot, or 0. */
+  long preemptedCounter;
+}

@@ -1,0 +1,251 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.Offer;
+import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Promotion;
+import dev.factd.protocol.WorkResponse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Grants, expires and revokes the leases of one term. */
+final class LeaseTable {
+  /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
+  static final int MAX_ATTACHED_BYTES = 2 << 20;
+
+  private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_ENDED_COUNT = 1 << 16;
+  private static final int MAX_SMALL_CHANGE_SIZE = 16;
+  private static final int LOSSES_BEFORE_FAILURE = 3;
+  // The rejection of a faster function's result comes about as soon as a new lease could start.
+  private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  // The function may no longer read the input that keeps changing, which only its result can show.
+  private static final int MAX_PREEMPTION_COUNT = 8;
+
+  private final LeaderTerm term;
+  private final TaskTable tasks;
+  private final WorkerPool workers;
+  private final Long2ObjectLinkedOpenHashMap<ActiveLease> leases =
+      new Long2ObjectLinkedOpenHashMap<>();
+  // Why recent leases ended without a commit, so that a late result is told the cause.
+  private final Long2ObjectLinkedOpenHashMap<Outcome> endedLeases =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long lastCounter;
+  private long checkedNanos;
+
+  LeaseTable(LeaderTerm term, TaskTable tasks, WorkerPool workers) {
+    this.term = term;
+    this.tasks = tasks;
+    this.workers = workers;
+    this.checkedNanos = term.loop().getNanoTime();
+  }
+
+  long takeCounter() {
+    return ++lastCounter;
+  }
+
+  int getCount() {
+    return leases.size();
+  }
+
+  List<ActiveLease> copyAll() {
+    return new ArrayList<>(leases.values());
+  }
+
+  /** Returns the lease with this token, unless it has ended or now expires. */
+  @Nullable ActiveLease findLive(long tokenTerm, long counter, long now) {
+    ActiveLease lease = tokenTerm == term.number() ? leases.get(counter) : null;
+    if (lease != null && lease.isExpired(now)) {
+      revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+      return null;
+    }
+    return lease;
+  }
+
+  /** Returns why a lease ended without a commit, if that is still known. */
+  @Nullable Outcome findEndCause(long tokenTerm, long counter) {
+    return tokenTerm == term.number() ? endedLeases.get(counter) : null;
+  }
+
+  void grant(Task task, FactRecord record, Computation computation, Offer offer, long now) {
+    ActiveLease lease = new ActiveLease(takeCounter(), task, offer, now, computation);
+    int priority = task.cause.taskCount <= MAX_SMALL_CHANGE_SIZE ? 1 : 0;
+    Lease.Builder message =
+        Lease.newBuilder()
+            .setCounter(lease.counter)
+            .setFactId(task.hash)
+            .setKeyBytes(record.getKey())
+            .setFunctionIndex(offer.getIndex())
+            .setParameters(record.getParameters())
+            .setPriority(task.isAwaited ? 2 : priority);
+    List<ResolvedInput> inputs = computation.inputs();
+    lease.addAttachedBytes(record.getParameters().size());
+    for (int index = 0; index < inputs.size(); index++) {
+      if (lease.attachedBytes >= MAX_ATTACHED_BYTES) {
+        inputs.subList(index, inputs.size()).clear();
+        break;
+      }
+      message.addInputs(inputs.get(index).toMessage());
+      lease.addAttachedBytes(inputs.get(index).getByteCount());
+    }
+    lease.slots = workers.addLease(offer, message, now);
+    leases.put(lease.counter, lease);
+    task.leaseCounter = lease.counter;
+    task.waitCount = 0;
+    tasks.setState(task, Task.State.LEASED);
+  }
+
+  /** Returns the worker of a LEASED task. */
+  WorkerSession getWorker(Task task) {
+    return leases.get(task.leaseCounter).offer.getSession();
+  }
+
+  /** Asks the worker to run the task's lease ahead of those that it has prefetched. */
+  void promote(Task task) {
+    Promotion.Builder promotion =
+        Promotion.newBuilder()
+            .setShard(term.shard())
+            .setTerm(term.number())
+            .setCounter(task.leaseCounter);
+    getWorker(task).sink.sendResponse(WorkResponse.newBuilder().addPromotions(promotion).build());
+  }
+
+  /** Consumes a lease. The caller decides the task's next state. */
+  void end(ActiveLease lease, @Nullable Outcome cause) {
+    leases.remove(lease.counter);
+    workers.removeLease(lease.offer, lease.slots);
+    lease.addAttachedBytes(-lease.attachedBytes);
+    lease.refusePendingRead(cause == null ? Outcome.OUTCOME_TOKEN_SUPERSEDED : cause);
+    if (cause != null) {
+      endedLeases.put(lease.counter, cause);
+      if (endedLeases.size() > MAX_ENDED_COUNT) {
+        endedLeases.removeFirst();
+      }
+    }
+  }
+
+  /** Ends a lease and queues its task again, without counting that against the fact. */
+  void release(ActiveLease lease, Outcome cause) {
+    end(lease, cause);
+    tasks.enqueue(lease.task, true);
+  }
+
+  /** Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. */
+  void fail(ActiveLease lease, Computation computation, String message, Outcome cause) {
+    if (lease.isSuperseded) {
+      release(lease, cause);
+      return;
+    }
+    Task task = lease.task;
+    end(lease, cause);
+    task.hints = computation.getInputRefs();
+    Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
+    attempt.failedOffer = lease.offer;
+    lease.offer.recordFailure();
+    tasks.setFailure(task, message);
+    tasks.backOff(task, ++attempt.count);
+  }
+
+  /** Ends the task of a fact whose definition has changed, and its lease if it has one. */
+  void cancelTask(Task task) {
+    if (task.state == Task.State.LEASED) {
+      end(leases.get(task.leaseCounter), Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    }
+    tasks.remove(task);
+  }
+
+  /**
+   * Ends the lease of a slow function if one of its inputs is superseded, so that the next run need
+   * not wait for this one's rejection. The function keeps its slot, so this requires a free worker,
+   * and a task has at most one such run. See journal/dynamic-graphs.md.
+   */
+  void preemptIfSuperseded(Task task) {
+    if (task.function.getMeanComputeNanos() < MIN_PREEMPTED_COMPUTE_NANOS
+        || !task.function.hasReturned()) {
+      return;
+    }
+    ActiveLease lease = leases.get(task.leaseCounter);
+    LeaseHistory history = task.getOrCreateHistory();
+    if (history.preemptedCounter == 0
+        && history.preemptionCount < MAX_PREEMPTION_COUNT
+        && workers.findOffer(task.function, term.loop().getNanoTime()) != null
+        && !lease.computation.inputs().stream()
+            .allMatch(input -> input.isCurrent(term.evidence(), term.store()))) {
+      history.preemptionCount++;
+      history.preemptedCounter = lease.counter;
+      release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    }
+  }
+
+  void revokeAll(WorkerSession session) {
+    for (ActiveLease lease : copyAll()) {
+      if (lease.offer.getSession().equals(session)) {
+        revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      }
+    }
+  }
+
+  /**
+   * Ends the lease of a worker that died or hung. The fact may be the cause, so from the second
+   * loss on it backs off. The random delays separate it from the facts that shared its worker.
+   */
+  private void revoke(ActiveLease lease, Outcome cause) {
+    Task task = lease.task;
+    end(lease, cause);
+    Attempt attempt = tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
+    attempt.count++;
+    if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {
+      tasks.enqueue(task, true);
+      return;
+    }
+    if (attempt.lostLeaseCount >= LOSSES_BEFORE_FAILURE) {
+      tasks.setFailure(
+          task, "the worker stopped or timed out in " + attempt.lostLeaseCount + " attempts");
+    }
+    tasks.backOff(task, attempt.lostLeaseCount + 2);
+  }
+
+  /** Ends the leases that have expired, and the overdue ones of silent workers. */
+  void checkLeases(long now) {
+    // After a pause of this node, messages from the workers are still queued.
+    boolean wasPaused = now - checkedNanos >= HEARTBEAT_TIMEOUT_NANOS / 2;
+    checkedNanos = now;
+    for (ActiveLease lease : copyAll()) {
+      long silenceNanos = now - lease.offer.getSession().getLastMessageNanos();
+      if (lease.isExpired(now)) {
+        revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+      } else if (!wasPaused && silenceNanos > HEARTBEAT_TIMEOUT_NANOS && isOverdue(lease, now)) {
+        lease.task.getOrCreateHistory().takeoverCount++;
+        release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      } else {
+        continue;
+      }
+      if (silenceNanos > HEARTBEAT_TIMEOUT_NANOS) {
+        lease.offer.getWorker().suspend(now);
+      }
+    }
+  }
+
+  /**
+   * Whether another worker would probably have finished by now. The function itself may block the
+   * heartbeats, so each takeover quadruples the time that the next lease gets.
+   */
+  private static boolean isOverdue(ActiveLease lease, long now) {
+    FunctionState function = lease.task.function;
+    int takeoverCount = lease.task.history == null ? 0 : lease.task.history.takeoverCount;
+    long graceNanos = HEARTBEAT_TIMEOUT_NANOS << (2 * Math.min(takeoverCount, 12));
+    return function.getWorkerCount() > 1
+        && now - lease.grantedNanos > graceNanos + 2 * function.getMeanComputeNanos();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.worker.Offer;
+import dev.factd.core.repair.worker.WorkerPool;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts queued tasks while their workers have room. A step is bounded and queues the next one
+ * behind the loop's other work, so a leader never grants leases faster than it validates results.
+ */
+final class Scheduler {
+  private static final int STEP_SIZE = 128;
+
+  /**
+   * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
+   * clock: the commit has a check of its own.
+   */
+  private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private final LeaderTerm term;
+  private final RepairHost host;
+  private final TaskQueue queue;
+  private final WorkerPool workers;
+  private final TaskStarter starter;
+  private final CoalescedTask step;
+  private long confirmedNanos;
+  private boolean isConfirming;
+  private boolean hasBacklog;
+
+  Scheduler(
+      LeaderTerm term, RepairHost host, TaskQueue queue, WorkerPool workers, TaskStarter starter) {
+    this.term = term;
+    this.host = host;
+    this.queue = queue;
+    this.workers = workers;
+    this.starter = starter;
+    this.step = new CoalescedTask(term.loop(), this::runStep);
+    this.confirmedNanos = term.loop().getNanoTime() - MAX_CONFIRMATION_AGE_NANOS;
+  }
+
+  /** Whether more tasks could start than the workers or this leader can take. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  void requestStep() {
+    step.queueRun();
+  }
+
+  /** A barrier and a leadership check have just passed. */
+  void recordConfirmation() {
+    confirmedNanos = term.loop().getNanoTime();
+    requestStep();
+  }
+
+  private void runStep() {
+    long now = term.loop().getNanoTime();
+    int count = 0;
+    for (Task task; count < STEP_SIZE && (task = selectTask()) != null; count++) {
+      boolean hasWorker = task.function.getWorkerCount() > 0;
+      Offer offer = hasWorker ? workers.findOffer(task.function, now) : null;
+      if (hasWorker && offer == null) {
+        queue.skipGroup();
+      } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
+        requestConfirmation();
+        break;
+      } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
+        starter.startTask(task, offer, now);
+      } else {
+        queue.getPolicy().pauseFlow();
+      }
+    }
+    hasBacklog = queue.restoreGroups() || count == STEP_SIZE;
+    workers.sendLeases();
+    if (count == STEP_SIZE) {
+      requestStep();
+    }
+  }
+
+  private @Nullable Task selectTask() {
+    return term.log().isFull() || host.isOutboxFull() ? null : queue.peekTask();
+  }
+
+  private void requestConfirmation() {
+    if (!isConfirming) {
+      isConfirming = true;
+      host.confirmLeadership(
+          () -> {
+            isConfirming = false;
+            recordConfirmation();
+          },
+          () -> term.loop().execute(() -> isConfirming = false));
+    }
+  }
+}

@@ -1,0 +1,339 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.inspect.RepairView;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.repair.input.InputPublisher;
+import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.repair.input.InputSubscriber;
+import dev.factd.core.repair.worker.CrashBackoff;
+import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.wire.PublicationSchedule;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.ShardMessage;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ResultBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repair engine of one shard in one term of leadership. It finds stale facts, leases them and
+ * commits their results. Its state is in memory only, and it runs on the shard loop.
+ */
+public final class ShardRepairs {
+  private static final int TICKS_PER_LEASE_CHECK = 5;
+  private static final int NEARLY_IDLE_TASK_COUNT = 100;
+
+  private final LeaderTerm term;
+  private final RepairHost host;
+  private final TaskQueue queue = new TaskQueue();
+  private final DependencyIndex index;
+  private final CauseTable causes;
+  private final WorkerPool workers;
+  private final TaskTable tasks;
+  private final LeaseTable leases;
+  private final Definitions definitions;
+  private final StaleFinder finder;
+  private final InputSubscriber subscriber;
+  private final InputPublisher publisher;
+  private final InputWaits waits;
+  private final CycleDetector cycles;
+  private final LeaseReads reads;
+  private final CommitWriter commits;
+  private final ResultValidator results;
+  private final TaskStarter starter;
+  private final Scheduler scheduler;
+  private final Sweeper sweeper;
+  private long tickCount;
+  private volatile int staleCount;
+  private volatile int functionCount;
+
+  public ShardRepairs(LeaderTerm term, RepairHost host, CrashBackoff crashBackoff) {
+    this.term = term;
+    this.host = host;
+    Callbacks callbacks = new Callbacks();
+    index = new DependencyIndex(term);
+    causes = new CauseTable(term);
+    workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
+    tasks = new TaskTable(term, causes, queue, workers, index, callbacks);
+    leases = new LeaseTable(term, tasks, workers);
+    definitions = new Definitions(term, host, tasks, leases, index);
+    finder = new StaleFinder(term, index, callbacks);
+    InputResolver resolver = new InputResolver(term, host, index);
+    subscriber = new InputSubscriber(term, host, resolver);
+    publisher = new InputPublisher(term, host, tasks);
+    waits = new InputWaits(tasks, subscriber);
+    cycles = new CycleDetector(term, host, tasks, waits);
+    reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
+    commits = new CommitWriter(term, index);
+    results = new ResultValidator(term, tasks, leases, workers, commits, crashBackoff);
+    starter =
+        new TaskStarter(
+            term,
+            queue,
+            tasks,
+            definitions,
+            resolver,
+            waits,
+            cycles,
+            workers,
+            leases,
+            commits,
+            crashBackoff);
+    scheduler = new Scheduler(term, host, queue, workers, starter);
+    sweeper =
+        new Sweeper(term, host.getSweepIntervalMillis(), finder, definitions, tasks, leases, index);
+  }
+
+  /** Passes the events of each part on to the parts that are built on it. */
+  private final class Callbacks implements TaskTable.Listener, StaleFinder.Listener {
+    void onWorkersChange(FunctionState function) {
+      if (function.getWorkerCount() > 0) {
+        tasks.onWorkerAvailable(function);
+      }
+      scheduler.requestStep();
+    }
+
+    @Override
+    public int getReadCount(long factHash) {
+      return host.getReadCount(factHash);
+    }
+
+    @Override
+    public void onTaskQueued() {
+      scheduler.requestStep();
+    }
+
+    @Override
+    public void onStatusChange(long factHash) {
+      publisher.onStatusChange(factHash);
+    }
+
+    @Override
+    public void onLeaseAwaited(Task task) {
+      leases.promote(task);
+    }
+
+    @Override
+    public void onDefinitionChange(long factHash) {
+      definitions.applyDefinitionChange(factHash);
+    }
+
+    @Override
+    public void onFunctionChange() {
+      List.copyOf(workers.getFunctions()).forEach(workers::refreshFunction);
+    }
+
+    @Override
+    public boolean recheckTask(long factHash, long changedHash) {
+      Task task = tasks.get(factHash);
+      if (task != null) {
+        tasks.dropStaleAttempt(task);
+        tasks.recordChange(task, changedHash);
+        // Writes to the task's own cause are held instead.
+        if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
+          leases.preemptIfSuperseded(task);
+        }
+      }
+      return task != null;
+    }
+
+    @Override
+    public @Nullable Closure checkFact(FactRecord record, long suspectHash) {
+      Task task = tasks.ensureTask(record, suspectHash);
+      return task == null || task.attempt == null ? null : task.attempt.closure;
+    }
+  }
+
+  public Definitions getDefinitions() {
+    return definitions;
+  }
+
+  public StaleFinder getFinder() {
+    return finder;
+  }
+
+  public DependencyIndex getIndex() {
+    return index;
+  }
+
+  /** Answers the reads that the end of the term leaves unanswered. */
+  public void stop() {
+    leases.copyAll().forEach(lease -> lease.refusePendingRead(Outcome.OUTCOME_NOT_LEADER));
+  }
+
+  public void tick(long now) {
+    finder.tick();
+    tasks.tick(now);
+    if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
+      workers.tick(now);
+      leases.checkLeases(now);
+      reads.checkTimeouts(now);
+    }
+    subscriber.tick(now);
+    cycles.tick(now);
+    sweeper.tick(now);
+    queue.startInterval(leases.getCount());
+    scheduler.requestStep();
+    causes.dropExpiredCauses(now);
+    RepairReport report = causes.createReport(now);
+    if (report.getCausesCount() > 0 && !host.isOutboxFull()) {
+      host.sendRepairReport(report);
+    }
+    staleCount = tasks.getAll().size();
+    functionCount = workers.getFunctions().size();
+  }
+
+  public void onRevision(long revision, long[] changedHashes) {
+    finder.onRevision(revision, changedHashes);
+    publisher.onRevision();
+  }
+
+  public void onEvidenceReset() {
+    finder.startScan();
+    publisher.onRevision();
+  }
+
+  public void onLeaderChange(int otherShard) {
+    subscriber.onLeaderChange(otherShard);
+  }
+
+  public void onFactApplied(long factHash) {
+    tasks.onFactApplied(factHash);
+    publisher.onStatusChange(factHash);
+  }
+
+  public void receiveMessage(ShardMessage message) {
+    switch (message.getKind()) {
+      case SHARD_MESSAGE_KIND_REQUESTS -> publisher.receiveRequests(message);
+      case SHARD_MESSAGE_KIND_UPDATES -> subscriber.receiveUpdates(message);
+      default -> message.getProbesList().forEach(cycles::receiveProbe);
+    }
+  }
+
+  public void receiveSchedule(PublicationSchedule schedule) {
+    causes.applySchedule(schedule);
+  }
+
+  public void addWorker(WorkerSession session) {
+    if (!workers.hasWorker(session)) {
+      workers.addWorker(session);
+      admitWorker(session);
+    }
+  }
+
+  /** A barrier that started before the stream arrived must not grant leases on it. */
+  private void admitWorker(WorkerSession session) {
+    if (workers.hasWorker(session)) {
+      host.confirmLeadership(
+          () -> {
+            workers.admitWorker(session);
+            scheduler.recordConfirmation();
+          },
+          () -> term.loop().execute(() -> admitWorker(session)));
+    }
+  }
+
+  public void removeWorker(WorkerSession session) {
+    leases.revokeAll(session);
+    workers.removeWorker(session);
+  }
+
+  public void onCapacityChange(WorkerSession session) {
+    workers.refreshWorker(session, term.loop().getNanoTime());
+    scheduler.requestStep();
+  }
+
+  /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
+  public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
+    workers.refreshWorker(session, arrivalNanos);
+    results.receiveResults(session, batch, arrivalNanos);
+    scheduler.recordConfirmation();
+  }
+
+  /** Ends the leases of results that no barrier admitted. */
+  public void discardResults(ResultBatch batch) {
+    results.discardResults(batch);
+  }
+
+  public void receiveRead(WorkerSession session, ReadRequest request) {
+    reads.receiveRead(session, request);
+  }
+
+  /** Makes sure that a stale fact that was read has a repair, and returns its failure, if any. */
+  public @Nullable String reportStaleRead(FactRecord record) {
+    Task task = tasks.ensureTask(record, StaleFinder.UNKNOWN_KEY);
+    if (task == null) {
+      return null;
+    }
+    tasks.recordRead(task);
+    return task.getFailure();
+  }
+
+  /** Adds {@code delta} to the number of waiters of a fact. It has priority while it has any. */
+  public void updateWaiterCount(long factHash, int delta) {
+    tasks.updateWaiterCount(factHash, delta);
+  }
+
+  /** Whether a delay of the fact's write would delay a lookup, or leave a slot idle. */
+  public boolean isWriteUrgent(long factHash) {
+    return tasks.isAwaited(factHash) || (!hasBacklog() && publisher.hasSubscribers(factHash));
+  }
+
+  /** Whether more repairs could start than the workers or this leader can take. */
+  public boolean hasBacklog() {
+    return scheduler.hasBacklog();
+  }
+
+  public boolean isNearlyIdle() {
+    return !finder.isScanning()
+        && leases.getCount() + term.log().getPendingCount() < NEARLY_IDLE_TASK_COUNT
+        && (!hasBacklog() || staleCount < NEARLY_IDLE_TASK_COUNT);
+  }
+
+  public boolean hasRoomForFunctions(List<String> names) {
+    return workers.hasRoomForFunctions(names);
+  }
+
+  /** Returns the number of stale facts at the last tick. Any thread may call it. */
+  public int getStaleCount() {
+    return staleCount;
+  }
+
+  /** Returns the number of known functions at the last tick. Any thread may call it. */
+  public int getFunctionCount() {
+    return functionCount;
+  }
+
+  public LongArrayList copyRepairHashes() {
+    return tasks.copyHashes();
+  }
+
+  /** {@code blockingSubscription} is empty unless the outbox is full. */
+  public RepairView.@Nullable Repair findRepair(long factHash, String blockingSubscription) {
+    Task task = tasks.get(factHash);
+    return task == null ? null : RepairDescriber.describeTask(task, leases, blockingSubscription);
+  }
+
+  public void fillStatus(LeaderStatus.Builder status) {
+    status
+        .setStaleCount(
+            tasks.getAll().size() + term.log().countPending(hash -> tasks.get(hash) == null))
+        .setIsScanning(finder.isScanning())
+        .setScannedRevision(finder.getProcessedRevision())
+        .setLeaseCount(leases.getCount())
+        .setCutoffCount(starter.getCutoffCount())
+        .setUndefinedInputCount(waits.countTasksWithUndefinedInput());
+    commits.fillStatus(status);
+    results.fillStatus(status);
+    RepairDescriber.addFunctions(status, tasks, workers, term.loop().getNanoTime());
+  }
+}

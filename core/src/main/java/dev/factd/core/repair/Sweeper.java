@@ -1,0 +1,134 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.SegmentStore;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.table.ByteReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets every node forget old tombstones. A sweep at revision R durably marks the facts that a
+ * tombstone makes stale, and voids leases and attempts with superseded reads, before it logs R. It
+ * also drops the stale segments that no fact refers to.
+ */
+final class Sweeper {
+  private static final int STEP_SIZE = 1024;
+
+  private final LeaderTerm term;
+  private final StaleFinder finder;
+  private final Definitions definitions;
+  private final TaskTable tasks;
+  private final LeaseTable leases;
+  private final DependencyIndex index;
+  private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  private final long intervalNanos;
+  private long sweptNanos;
+  private long segmentCursor;
+  private boolean isRunning;
+
+  Sweeper(
+      LeaderTerm term,
+      long intervalMillis,
+      StaleFinder finder,
+      Definitions definitions,
+      TaskTable tasks,
+      LeaseTable leases,
+      DependencyIndex index) {
+    this.term = term;
+    this.finder = finder;
+    this.definitions = definitions;
+    this.tasks = tasks;
+    this.leases = leases;
+    this.index = index;
+    this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    this.sweptNanos = term.loop().getNanoTime();
+  }
+
+  void tick(long now) {
+    dropSegments();
+    if (isRunning
+        || finder.isScanning()
+        || !definitions.hasLoggedAllChanges()
+        || now - sweptNanos < intervalNanos) {
+      return;
+    }
+    sweptNanos = now;
+    long revision = finder.getProcessedRevision();
+    long swept = term.store().getSweptRevision();
+    if (revision <= swept || term.evidence().getNewestTombstoneRevision() <= swept) {
+      return;
+    }
+    isRunning = true;
+    for (ActiveLease lease : leases.copyAll()) {
+      lease.computation.addTo(closureBuilder);
+      lease.isSuperseded |= isAffected(closureBuilder.takeClosure());
+    }
+    markFacts(tasks.copyHashes(), revision);
+  }
+
+  private void markFacts(LongArrayList hashes, long revision) {
+    for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
+      long hash = hashes.popLong();
+      Task task = tasks.get(hash);
+      if (task != null) {
+        tasks.dropStaleAttempt(task);
+      }
+      FactRecord record = term.log().getLatest(hash);
+      if (record != null
+          && !record.hasStaleMark()
+          && isAffected(closureBuilder.expandClosure(record))) {
+        term.log().writeFact(hash, record.withStaleMark(), null);
+        if (task != null) {
+          task.record = null;
+        }
+      }
+    }
+    if (hashes.isEmpty()) {
+      term.log().openEntry().recordSweep(revision);
+      term.log().afterApplied(() -> isRunning = false, () -> {});
+    } else {
+      term.log()
+          .afterApplied(() -> term.loop().execute(() -> markFacts(hashes, revision)), () -> {});
+    }
+  }
+
+  /** Whether the closure is stale, and might not look stale without the tombstones. */
+  private boolean isAffected(Closure closure) {
+    ByteReader versions = closure.readVersions();
+    for (int index = 0; index < closure.getEntryCount(); index++) {
+      long hash = closure.getHash(index);
+      if (term.evidence().getVersion(hash) > Closure.decodeVersion(versions.readVarint())
+          && term.evidence().isTombstone(hash)) {
+        return true;
+      }
+    }
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      if (!term.store().getSegments().isSegmentCurrent(closure.getSegmentId(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Checks a few segments on each tick. */
+  private void dropSegments() {
+    SegmentStore segments = term.store().getSegments();
+    if (segments.getTable().getSize() == 0 || term.log().isFull()) {
+      return;
+    }
+    LongArrayList page = new LongArrayList();
+    segmentCursor = segments.getTable().collectPage(segmentCursor, STEP_SIZE / 8, page);
+    for (long segmentId : page) {
+      byte[] encoding = segments.isReferenced(segmentId) ? null : segments.get(segmentId);
+      if (encoding != null && !segments.isSegmentCurrent(segmentId)) {
+        term.log().openEntry().dropSegment(segmentId);
+        index.indexSegment(segmentId, new Closure(encoding, 0), null);
+      }
+    }
+  }
+}

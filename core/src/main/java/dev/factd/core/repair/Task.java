@@ -1,0 +1,161 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.repair.input.InputWait;
+import dev.factd.core.repair.policy.Repair;
+import dev.factd.core.repair.worker.FunctionState;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The repair of one stale fact. It exists only in the leader's memory. */
+final class Task implements Repair {
+  /** A slower function gets a flow of its own, so that the rest of a change can overtake it. */
+  private static final long SLOW_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  enum State {
+    QUEUED,
+    /** Waits for an input fact. */
+    WAITING,
+    /** Waits for a short time, for this node's log or evidence table. */
+    DEFERRED,
+    LEASED,
+    BACKOFF,
+    NO_WORKER,
+    DONE;
+
+    boolean mayPrecede(State next) {
+      return switch (this) {
+        case QUEUED -> true;
+        case LEASED -> next == QUEUED || next == BACKOFF || next == DONE;
+        case WAITING, DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
+        case DONE -> false;
+      };
+    }
+  }
+
+  final long hash;
+  final Cause cause;
+  final FunctionState function;
+  final long createdNanos;
+  private final long staleRevision;
+  private final int depth;
+  private final byte inputHashBucket;
+
+  // TaskTable writes this group of fields.
+  State state = State.QUEUED;
+
+  /** Counts the changes of state, each of which cancels the task's timers. */
+  int generation;
+
+  byte readLevel;
+  boolean isAwaited;
+  boolean isExpedited;
+
+  /** Whether the task is making progress, or waits for one that is. */
+  boolean isActive;
+
+  @Nullable Attempt attempt;
+
+  /** The fact's latest record, from shortly before the task starts until it stops running. */
+  @Nullable FactRecord record;
+
+  /** Replaces the inputs of the stored record as the prediction of what the next run reads. */
+  @Nullable List<InputRef> hints;
+
+  /** Set while WAITING. */
+  @Nullable InputWait inputWait;
+
+  /** How often the task has waited for inputs since its last lease. */
+  byte waitCount;
+
+  /** The counter of the task's lease while LEASED. */
+  long leaseCounter;
+
+  /** What this task's earlier leases have shown; null until one is superseded or taken over. */
+  @Nullable LeaseHistory history;
+
+  Task(FactRecord record, FunctionState function, Cause cause, long createdNanos) {
+    this.hash = record.getHash();
+    this.function = function;
+    this.cause = cause;
+    this.createdNanos = createdNanos;
+    this.staleRevision = cause.version;
+    this.depth = record.getDepth();
+    long inputHash = cause.isChurning ? record.getFirstInputFactHash() : 0;
+    this.inputHashBucket = (byte) ((inputHash == 0 ? hash : inputHash) >>> 56);
+  }
+
+  LeaseHistory getOrCreateHistory() {
+    if (history == null) {
+      history = new LeaseHistory();
+    }
+    return history;
+  }
+
+  @Nullable String getFailure() {
+    return attempt == null ? null : attempt.failure;
+  }
+
+  /** Whether a run has shown that the function needs this input. */
+  boolean requiresInput(long inputHash) {
+    return attempt != null && attempt.requiredInputs.contains(inputHash);
+  }
+
+  /** Whether this fact may be what made its workers crash or hang. */
+  boolean isCrashSuspect() {
+    return attempt != null && attempt.lostLeaseCount > (function.hasReturned() ? 1 : 0);
+  }
+
+  @Override
+  public boolean isQueued() {
+    return state == State.QUEUED;
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return isAwaited;
+  }
+
+  @Override
+  public boolean isExpedited() {
+    return isExpedited;
+  }
+
+  @Override
+  public boolean isRetry() {
+    return getFailure() != null;
+  }
+
+  @Override
+  public boolean isChurning() {
+    return cause.isChurning;
+  }
+
+  @Override
+  public long getFlowId() {
+    boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
+    return isSlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
+  }
+
+  @Override
+  public int getReadLevel() {
+    return readLevel;
+  }
+
+  @Override
+  public int getDepth() {
+    return depth;
+  }
+
+  @Override
+  public long getStaleRevision() {
+    return staleRevision;
+  }
+
+  @Override
+  public byte getInputHashBucket() {
+    return inputHashBucket;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.repair.policy.FairQueue;
+import dev.factd.core.repair.policy.RepairPolicy;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The QUEUED tasks. Functions that run on the same workers share one {@link RepairPolicy}, so a
+ * group of workers that is busy or absent delays no other.
+ */
+final class TaskQueue {
+  private static final int MIN_WAITS_PER_INTERVAL = 256;
+
+  private static final class Group extends FairQueue.Member {
+    final long id;
+    final RepairPolicy<Task> policy = new RepairPolicy<>(MIN_WAITS_PER_INTERVAL);
+
+    Group(long id) {
+      this.id = id;
+    }
+  }
+
+  private final Long2ObjectMap<Group> groupsById = new Long2ObjectLinkedOpenHashMap<>();
+  private final FairQueue<Group> groups = new FairQueue<>();
+  private final List<Group> skippedGroups = new ArrayList<>();
+
+  /** A task may be added again while it is queued. It is returned once. */
+  void addTask(Task task) {
+    Group group = groupsById.computeIfAbsent(task.function.getWorkerGroupId(), Group::new);
+    group.policy.addRepair(task);
+    groups.addMember(group);
+  }
+
+  /** Selects the task that should start next. See {@link RepairPolicy}. */
+  @Nullable Task peekTask() {
+    for (Group group; (group = groups.peekFirst()) != null; ) {
+      Task task = group.policy.peekRepair();
+      if (task == null) {
+        groups.removeFirst();
+      } else if (task.function.getWorkerGroupId() == group.id) {
+        return task;
+      } else {
+        group.policy.recordStart(0);
+        addTask(task);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the policy that selected the last result of {@link #peekTask}. */
+  RepairPolicy<Task> getPolicy() {
+    return Objects.requireNonNull(groups.peekFirst()).policy;
+  }
+
+  /** See {@link RepairPolicy#recordStart}. */
+  void recordStart(long slotNanos) {
+    getPolicy().recordStart(slotNanos);
+    groups.chargeFirst(slotNanos);
+  }
+
+  /** Selects no task for the workers of the selected one until {@link #restoreGroups}. */
+  void skipGroup() {
+    skippedGroups.add(Objects.requireNonNull(groups.peekFirst()));
+    groups.removeFirst();
+  }
+
+  /** Returns whether a group was skipped. */
+  boolean restoreGroups() {
+    boolean hasSkipped = !skippedGroups.isEmpty();
+    skippedGroups.forEach(groups::addMember);
+    skippedGroups.clear();
+    return hasSkipped;
+  }
+
+  /** Lets each flow request the inputs of as many tasks as the workers hold leases. */
+  void startInterval(int leaseCount) {
+    for (Iterator<Group> iterator = groupsById.values().iterator(); iterator.hasNext(); ) {
+      Group group = iterator.next();
+      group.policy.startInterval(Math.max(MIN_WAITS_PER_INTERVAL, leaseCount));
+      if (group.policy.peekRepair() == null) {
+        iterator.remove();
+      } else {
+        groups.addMember(group);
+      }
+    }
+  }
+}

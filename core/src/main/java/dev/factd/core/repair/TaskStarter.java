@@ -1,0 +1,224 @@
+package dev.factd.core.repair;
+
+import com.google.common.collect.Iterables;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.repair.worker.CrashBackoff;
+import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.Offer;
+import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.root.EvidenceTable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the task that the queue has selected. A task whose known inputs are VALID is leased, or
+ * recommitted without a worker if their values are unchanged. Any other task waits for them.
+ */
+final class TaskStarter {
+  private static final int LOAD_BATCH_SIZE = 16;
+
+  /** Charged for a task that needs no slot, so that a flow of such tasks also takes turns. */
+  private static final long LEADER_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
+  private final LeaderTerm term;
+  private final TaskQueue queue;
+  private final TaskTable tasks;
+  private final Definitions definitions;
+  private final InputResolver resolver;
+  private final InputWaits waits;
+  private final CycleDetector cycles;
+  private final WorkerPool workers;
+  private final LeaseTable leases;
+  private final CommitWriter commits;
+  private final CrashBackoff crashBackoff;
+  private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  private long cutoffCount;
+
+  TaskStarter(
+      LeaderTerm term,
+      TaskQueue queue,
+      TaskTable tasks,
+      Definitions definitions,
+      InputResolver resolver,
+      InputWaits waits,
+      CycleDetector cycles,
+      WorkerPool workers,
+      LeaseTable leases,
+      CommitWriter commits,
+      CrashBackoff crashBackoff) {
+    this.term = term;
+    this.queue = queue;
+    this.tasks = tasks;
+    this.definitions = definitions;
+    this.resolver = resolver;
+    this.waits = waits;
+    this.cycles = cycles;
+    this.workers = workers;
+    this.leases = leases;
+    this.commits = commits;
+    this.crashBackoff = crashBackoff;
+  }
+
+  long getCutoffCount() {
+    return cutoffCount;
+  }
+
+  /** {@code offer} is null if the task's function has no worker. */
+  void startTask(Task task, @Nullable Offer offer, long now) {
+    EvidenceTable evidence = term.evidence();
+    FunctionState function = task.function;
+    long changeCount = evidence.getChangeCount();
+    // Read before the definition, so that a redefinition in between makes the result stale.
+    long absentVersion = evidence.getAbsentVersion();
+    long keyRevision = Math.max(absentVersion, evidence.getVersion(task.hash));
+    if (keyRevision != absentVersion) {
+      definitions.applyDefinitionChange(task.hash);
+    }
+    if (evidence.getVersion(function.getHash()) != function.getRevision()) {
+      workers.refreshFunction(function);
+      return;
+    }
+    FactRecord record = task.isQueued() ? findStaleRecord(task) : null;
+    List<ResolvedInput> inputs = record == null ? null : resolveHints(task, record, offer != null);
+    if (record == null || inputs == null) {
+      return;
+    }
+    Computation computation =
+        new Computation(
+            task.hash,
+            keyRevision,
+            function.getHash(),
+            function.getRevision(),
+            changeCount,
+            inputs);
+    if (task.hints == null && isUnchanged(record, computation)) {
+      queue.recordStart(LEADER_COST_NANOS);
+      recommit(task, record, computation);
+    } else if (offer == null) {
+      queue.recordStart(LEADER_COST_NANOS);
+      tasks.waitForWorker(task);
+    } else if (task.isCrashSuspect() && !crashBackoff.tryStartRun(function.getName(), now)) {
+      queue.recordStart(LEADER_COST_NANOS);
+      tasks.backOff(task, 5);
+    } else {
+      queue.recordStart(function.getMeanComputeNanos());
+      boolean hasFailedThere = task.attempt != null && offer.equals(task.attempt.failedOffer);
+      leases.grant(
+          task,
+          record,
+          computation,
+          hasFailedThere ? workers.findAlternative(offer, now) : offer,
+          now);
+    }
+  }
+
+  /** Returns the task's record, or null after taking the task out of the queue. */
+  private @Nullable FactRecord findStaleRecord(Task task) {
+    if (term.log().isPending(task.hash)) {
+      queue.recordStart(LEADER_COST_NANOS);
+      tasks.setState(task, Task.State.DEFERRED);
+      term.log().expedite(task.hash);
+      return null;
+    }
+    if (task.record == null) {
+      loadUpcomingRecords();
+    }
+    if (task.record == null || term.store().isCurrent(task.record, task.cause.keyHash)) {
+      queue.recordStart(LEADER_COST_NANOS);
+      tasks.remove(task);
+    }
+    return task.record;
+  }
+
+  /** Loads the records of the next tasks together, so that their cache misses overlap. */
+  private void loadUpcomingRecords() {
+    List<Task> batch = new ArrayList<>(LOAD_BATCH_SIZE);
+    LongArrayList hashes = new LongArrayList(LOAD_BATCH_SIZE);
+    for (Task task : Iterables.limit(queue.getPolicy().getUpcomingRepairs(), LOAD_BATCH_SIZE)) {
+      if (task.isQueued() && task.record == null) {
+        batch.add(task);
+        hashes.add(task.hash);
+      }
+    }
+    List<FactRecord> records = term.log().getAllLatest(hashes);
+    int next = 0;
+    for (Task task : batch) {
+      if (next < records.size() && records.get(next).getHash() == task.hash) {
+        task.record = records.get(next++);
+      }
+    }
+    // The closures of the inputs have the same keys.
+    term.store().prefetchVersions(records);
+    resolver.prefetchInputs(records);
+  }
+
+  /** Returns the hints that are VALID, or null if the task now waits for the others. */
+  private @Nullable List<ResolvedInput> resolveHints(
+      Task task, FactRecord record, boolean hasWorker) {
+    List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
+    List<ResolvedInput> inputs = new ArrayList<>(hints.size());
+    if (!hasWorker && !record.isCommitted()) {
+      return inputs;
+    }
+    List<InputRef> missing = new ArrayList<>();
+    for (InputRef hint : hints) {
+      ResolvedInput input = resolver.resolveInput(hint);
+      if (input != null) {
+        inputs.add(input);
+      } else {
+        missing.add(hint);
+      }
+    }
+    if (missing.isEmpty() || !InputWaits.mayWait(task)) {
+      return inputs;
+    }
+    queue.getPolicy().recordWait();
+    waits.startWait(task, missing);
+    cycles.watchTask(task);
+    return null;
+  }
+
+  /** Whether the function would read the same values as in the stored commit. */
+  private boolean isUnchanged(FactRecord record, Computation computation) {
+    List<InputRef> stored = record.getInputs();
+    if (!record.isCommitted()
+        || record.hasStaleMark()
+        || computation.inputs().size() != stored.size()) {
+      return false;
+    }
+    for (int index = 0; index < stored.size(); index++) {
+      if (computation.inputs().get(index).valueVersion() > stored.get(index).getVersion()) {
+        return false;
+      }
+    }
+    Closure closure = closureBuilder.expandClosure(record);
+    return !closure.hasChangedEntry(computation.factHash(), term.evidence())
+        && !closure.hasChangedEntry(computation.functionHash(), term.evidence());
+  }
+
+  /** Early cutoff: commits the stored value with new input versions, and no worker runs. */
+  private void recommit(Task task, FactRecord stored, Computation computation) {
+    // No barrier has followed these reads, so another leader's commit may be ahead of the table.
+    // The commit would then claim a revision at which it was not current.
+    if (computation.getNewestRevision() > term.evidence().getRevision()) {
+      tasks.defer(task);
+    } else if (commits.writeCommit(
+            task, stored, computation, stored.getValue(), leases.takeCounter())
+        == CommitWriter.COMMITTED) {
+      cutoffCount++;
+      tasks.remove(task);
+    } else {
+      tasks.enqueue(task, true);
+    }
+  }
+}

@@ -1,0 +1,348 @@
+package dev.factd.core.repair;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.InputPublisher;
+import dev.factd.core.repair.policy.Repair;
+import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.InputUpdate;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The stale facts that this leader knows, and their state transitions. */
+final class TaskTable implements InputPublisher.Repairs {
+  private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** What a repair takes beside its function and its round trips: queues, and the log. */
+  private static final long REPAIR_OVERHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** To the worker, for the barrier, for the log, and to the leader of an input. */
+  private static final int ROUND_TRIPS_PER_REPAIR = 4;
+
+  interface Listener {
+    int getReadCount(long factHash);
+
+    void onTaskQueued();
+
+    /** The fact has started or stopped failing, or being blocked. */
+    void onStatusChange(long factHash);
+
+    /** A lookup has started to wait for a task that is LEASED. */
+    void onLeaseAwaited(Task task);
+  }
+
+  private final LeaderTerm term;
+  private final CauseTable causes;
+  private final TaskQueue queue;
+  private final WorkerPool workers;
+  private final DependencyIndex index;
+  private final Listener listener;
+  private final TaskTimers timers;
+  // Oldest first.
+  private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
+  // A waiter outlives the task if the fact is stale again before its commit has applied.
+  private final Long2IntOpenHashMap waiterCounts = new Long2IntOpenHashMap();
+  private final SetMultimap<FunctionState, Task> tasksWithoutWorker =
+      Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
+  private final ClosureBuilder closureBuilder = new ClosureBuilder();
+
+  TaskTable(
+      LeaderTerm term,
+      CauseTable causes,
+      TaskQueue queue,
+      WorkerPool workers,
+      DependencyIndex index,
+      Listener listener) {
+    this.term = term;
+    this.causes = causes;
+    this.queue = queue;
+    this.workers = workers;
+    this.index = index;
+    this.listener = listener;
+    this.timers = new TaskTimers(term.loop());
+  }
+
+  @Nullable Task get(long hash) {
+    return tasks.get(hash);
+  }
+
+  Collection<Task> getAll() {
+    return tasks.values();
+  }
+
+  LongArrayList copyHashes() {
+    return new LongArrayList(tasks.keySet());
+  }
+
+  /**
+   * Returns the task of a fact, after creating it if the fact's latest {@code record} is stale.
+   * {@code suspectHash} is the key that has probably changed.
+   */
+  @Nullable Task ensureTask(FactRecord record, long suspectHash) {
+    Task task = tasks.get(record.getHash());
+    if (task != null) {
+      dropStaleAttempt(task);
+      return task;
+    }
+    return term.store().isCurrent(record, suspectHash) ? null : createTask(record, suspectHash);
+  }
+
+  private Task createTask(FactRecord record, long suspectHash) {
+    // The reverse index also yields facts that another key made stale.
+    boolean isSharedCause =
+        suspectHash != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(suspectHash);
+    Cause cause =
+        causes.getCause(
+            isSharedCause ? suspectHash : record.findCause(suspectHash, term.evidence()));
+    FunctionState function = workers.getFunction(record.getFunction());
+    Task task = new Task(record, function, cause, term.loop().getNanoTime());
+    tasks.put(task.hash, task);
+    function.addStaleCount(1);
+    cause.taskCount++;
+    cause.recordLevelTime(task.getDepth(), estimateRepairNanos(task));
+    task.isAwaited = isAwaited(task.hash);
+    task.readLevel = getReadLevel(task.hash);
+    enqueue(task, false);
+    return task;
+  }
+
+  private byte getReadLevel(long hash) {
+    int level = Integer.SIZE - Integer.numberOfLeadingZeros(listener.getReadCount(hash));
+    return (byte) Math.min(level, Repair.MAX_READ_LEVEL);
+  }
+
+  /** Notes that a key that the task depends on has changed, so that its next write is held. */
+  void recordChange(Task task, long keyHash) {
+    if (CauseTable.isKey(keyHash)) {
+      Cause cause = causes.getCause(keyHash);
+      causes.linkCauses(cause, task.cause);
+      cause.recordLevelTime(task.getDepth(), estimateRepairNanos(task));
+    }
+  }
+
+  /** Returns the time from the task's lease to its commit. */
+  long estimateRepairNanos(Task task) {
+    // A hold that outlasts a superseded run must cover its rest, and one whole run.
+    long supersededNanos =
+        task.history != null && task.history.supersededCount > 1
+            ? 2 * task.history.supersededComputeNanos
+            : 0;
+    long meanNanos = task.function.hasReturned() ? task.function.getMeanComputeNanos() : 0;
+    return Math.max(meanNanos, supersededNanos)
+        + REPAIR_OVERHEAD_NANOS
+        + ROUND_TRIPS_PER_REPAIR * workers.getRoundTripNanos();
+  }
+
+  /** Ends a task that has no lease. */
+  void remove(Task task) {
+    if (task.state == Task.State.NO_WORKER) {
+      tasksWithoutWorker.remove(task.function, task);
+    }
+    dropAttempt(task);
+    setState(task, Task.State.DONE);
+    task.function.addStaleCount(-1);
+    task.cause.taskCount--;
+    tasks.remove(task.hash);
+  }
+
+  void setState(Task task, Task.State next) {
+    checkState(task.state.mayPrecede(next), "a task went from %s to %s", task.state, next);
+    task.state = next;
+    task.generation++;
+    if (task.inputWait != null) {
+      task.inputWait.close();
+      task.inputWait = null;
+    }
+    if (next != Task.State.QUEUED && next != Task.State.LEASED) {
+      // Every fact of the shard may have failed or lack a worker, and a record has the whole value.
+      task.record = null;
+    }
+    if (next != Task.State.WAITING) {
+      setActive(
+          task,
+          next == Task.State.QUEUED || next == Task.State.LEASED || next == Task.State.DEFERRED);
+    }
+  }
+
+  void setActive(Task task, boolean isActive) {
+    if (task.isActive != isActive) {
+      task.isActive = isActive;
+      causes.addActiveCount(task.cause, isActive ? 1 : -1);
+      // The write that ends a task has its own notification.
+      if (task.state != Task.State.DONE) {
+        listener.onStatusChange(task.hash);
+      }
+    }
+  }
+
+  void enqueue(Task task, boolean isExpedited) {
+    setState(task, Task.State.QUEUED);
+    task.isExpedited = isExpedited;
+    queue.addTask(task);
+    listener.onTaskQueued();
+  }
+
+  /** Queues the task when its function has a worker. */
+  void waitForWorker(Task task) {
+    setState(task, Task.State.NO_WORKER);
+    task.waitCount = 0;
+    tasksWithoutWorker.put(task.function, task);
+  }
+
+  void onWorkerAvailable(FunctionState function) {
+    tasksWithoutWorker.removeAll(function).forEach(task -> enqueue(task, false));
+  }
+
+  boolean isAwaited(long hash) {
+    return waiterCounts.containsKey(hash);
+  }
+
+  @Override
+  public void updateWaiterCount(long hash, int delta) {
+    if (waiterCounts.addTo(hash, delta) + delta == 0) {
+      waiterCounts.remove(hash);
+    }
+    Task task = tasks.get(hash);
+    if (task != null && task.isAwaited != isAwaited(hash)) {
+      task.isAwaited = !task.isAwaited;
+      if (task.inputWait != null) {
+        task.inputWait.setAwaited(task.isAwaited);
+      } else if (task.isQueued()) {
+        enqueue(task, task.isExpedited);
+      } else if (task.isAwaited && task.state == Task.State.LEASED) {
+        listener.onLeaseAwaited(task);
+      }
+    }
+  }
+
+  /** Applies the fact's present read count to its task. */
+  void recordRead(Task task) {
+    raisePriority(task, getReadLevel(task.hash), task.isExpedited);
+  }
+
+  private void raisePriority(Task task, int readLevel, boolean isExpedited) {
+    boolean isRaised = readLevel > task.readLevel || isExpedited != task.isExpedited;
+    task.readLevel = (byte) Math.max(task.readLevel, readLevel);
+    if (isRaised && task.isQueued()) {
+      enqueue(task, isExpedited);
+    }
+  }
+
+  @Override
+  public void requestRepair(FactRecord record, int readLevel, InputUpdate.Builder update) {
+    Task task = ensureTask(record, StaleFinder.UNKNOWN_KEY);
+    if (task == null) {
+      return;
+    }
+    raisePriority(task, readLevel, true);
+    Attempt attempt = task.attempt;
+    if (attempt != null && attempt.failure != null) {
+      // A fact that failed through its own input passes on the original cause.
+      String prefix =
+          attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
+      update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
+    } else if (!task.isActive || (task.history != null && task.history.supersededCount > 1)) {
+      update.setStatus(InputStatus.INPUT_STATUS_BLOCKED);
+    }
+  }
+
+  /** The task's result was rejected, because {@code changedHash} had changed. */
+  void recordSupersededRun(Task task, long changedHash, long computeNanos) {
+    LeaseHistory history = task.getOrCreateHistory();
+    history.supersededCount++;
+    history.supersededComputeNanos = computeNanos;
+    history.preemptionCount = 0;
+    recordChange(task, changedHash);
+    listener.onStatusChange(task.hash);
+  }
+
+  /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
+  Attempt recordAttempt(Task task, Computation computation, LongSet requiredInputs) {
+    computation.addTo(closureBuilder);
+    Closure closure = closureBuilder.takeClosure();
+    index.indexFact(task.hash, task.attempt == null ? null : task.attempt.closure, closure);
+    Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
+    attempt.closure = closure;
+    attempt.requiredInputs = requiredInputs;
+    task.attempt = attempt;
+    setFailure(task, null);
+    return attempt;
+  }
+
+  /** Forgets a failure whose inputs have changed, and ends the task's backoff or wait. */
+  void dropStaleAttempt(Task task) {
+    if (task.attempt != null && !term.store().getSegments().isCurrent(task.attempt.closure)) {
+      dropAttempt(task);
+      if (task.state != Task.State.LEASED && task.state != Task.State.NO_WORKER) {
+        enqueue(task, false);
+      }
+    }
+  }
+
+  private void dropAttempt(Task task) {
+    if (task.attempt != null) {
+      index.indexFact(task.hash, task.attempt.closure, null);
+      setFailure(task, null);
+      task.attempt = null;
+    }
+  }
+
+  /** Only a task with an attempt can have a failure. */
+  void setFailure(Task task, @Nullable String failure) {
+    Attempt attempt = task.attempt;
+    if (attempt != null && !Objects.equals(failure, attempt.failure)) {
+      task.function.addFailedCount((failure == null ? 0 : 1) - (attempt.failure == null ? 0 : 1));
+      attempt.failure = failure;
+      if (failure != null && term.log().withdrawFact(task.hash, term.evidence().getRevision())) {
+        task.record = null;
+      }
+      listener.onStatusChange(task.hash);
+    }
+  }
+
+  /** Retries the task after a delay that doubles with {@code count}, or when its inputs change. */
+  void backOff(Task task, int count) {
+    long delay = Math.min(MAX_BACKOFF_NANOS, FIRST_BACKOFF_NANOS << Math.min(count - 1, 20));
+    setState(task, Task.State.BACKOFF);
+    timers.addTimer(task, delay / 2 + term.random().nextLong(delay), () -> enqueue(task, false));
+    dropStaleAttempt(task);
+  }
+
+  /** Queues the task again at the next tick. */
+  void defer(Task task) {
+    setState(task, Task.State.DEFERRED);
+    timers.addTimer(task, 0, () -> enqueue(task, true));
+  }
+
+  /** A write of the fact has applied. */
+  void onFactApplied(long hash) {
+    Task task = tasks.get(hash);
+    if (task != null && task.state == Task.State.DEFERRED) {
+      enqueue(task, false);
+    }
+  }
+
+  void tick(long now) {
+    timers.runDueActions(now, Integer.MAX_VALUE);
+  }
+}

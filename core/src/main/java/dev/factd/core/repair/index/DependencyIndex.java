@@ -1,0 +1,59 @@
+package dev.factd.core.repair.index;
+
+import dev.factd.core.fact.Closure;
+import dev.factd.core.log.LeaderTerm;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the facts that may depend on a key, directly or through closure segments. */
+public final class DependencyIndex {
+  private final LeaderTerm term;
+  private ReverseIndex factIndex = new ReverseIndex(0);
+  private ReverseIndex segmentIndex = new ReverseIndex(0);
+
+  public DependencyIndex(LeaderTerm term) {
+    this.term = term;
+  }
+
+  public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
+    factIndex.update(hash, previous, next);
+  }
+
+  public void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {
+    segmentIndex.update(segmentId, previous, next);
+  }
+
+  /** Logs and indexes a segment that this shard lacks. */
+  public void addSegment(long segmentId, byte[] encoding) {
+    term.log().openEntry().addSegment(segmentId, encoding);
+    term.store().getSegments().addPending(segmentId, encoding);
+    indexSegment(segmentId, null, new Closure(encoding, 0));
+  }
+
+  /** Adds the tags of the dependents of {@code keyHash}, and some others, to {@code output}. */
+  public void collectDependentTags(long keyHash, IntArrayList output) {
+    factIndex.collectOwnerTags(keyHash, output);
+    IntArrayList segmentTags = new IntArrayList();
+    segmentIndex.collectOwnerTags(keyHash, segmentTags);
+    IntOpenHashSet seenTags = new IntOpenHashSet(segmentTags.size());
+    while (!segmentTags.isEmpty()) {
+      int tag = segmentTags.popInt();
+      if (seenTags.add(tag)) {
+        // Postings use only the tag, so pending segments need no table entry.
+        long segmentId = (long) tag << 32;
+        factIndex.collectOwnerTags(segmentId, output);
+        segmentIndex.collectOwnerTags(segmentId, segmentTags);
+      }
+    }
+  }
+
+  boolean isMostlyObsolete() {
+    return factIndex.isMostlyObsolete() || segmentIndex.isMostlyObsolete();
+  }
+
+  void clear() {
+    factIndex = new ReverseIndex(8L * term.store().getTable().getSize());
+    segmentIndex = new ReverseIndex(0);
+  }
+}

@@ -1,0 +1,263 @@
+package dev.factd.core.repair.input;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.fact.Dictionary;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.ReadBatch;
+import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.SegmentTransfer;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.InputRequest;
+import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.ShardMessage;
+import dev.factd.core.wire.ShardMessageKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes facts of this shard to the leaders that have requested them, as soon as they are VALID,
+ * and tells them when a fact fails or is blocked. It needs no barrier: the receiver checks each
+ * record, and checks it again when it commits.
+ */
+public final class InputPublisher {
+  private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
+
+  /** The repairs of this shard. */
+  public interface Repairs {
+    /** Expedites the repair of a stale fact, and sets its status and failure in {@code update}. */
+    void requestRepair(FactRecord record, int readLevel, InputUpdate.Builder update);
+
+    /** Adds {@code delta} to the number of waiters of a fact. */
+    void updateWaiterCount(long factHash, int delta);
+  }
+
+  /** The session of another shard's leader. */
+  private static final class Reader {
+    final ShardChannels.Channel channel;
+    // Its evidence table was ahead of this node's, so it would reject the answers to these.
+    final ArrayDeque<ShardMessage> deferredMessages = new ArrayDeque<>();
+    long term;
+    int subscriptionCount;
+
+    Reader(ShardChannels.Channel channel) {
+      this.channel = channel;
+    }
+  }
+
+  private static final class Subscription {
+    final Reader reader;
+    InputRequest request;
+    InputStatus sentStatus = InputStatus.INPUT_STATUS_PENDING;
+    String sentFailure = "";
+    @Nullable SegmentTransfer transfer;
+
+    Subscription(Reader reader, InputRequest request) {
+      this.reader = reader;
+      this.request = request;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final Repairs repairs;
+  private final ShardChannels channels;
+  private final CoalescedTask publication;
+  // The receiver lacks this shard's dictionary.
+  private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
+  private final Int2ObjectMap<Reader> readers = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<List<Subscription>> subscriptions = new Long2ObjectOpenHashMap<>();
+  private final LongLinkedOpenHashSet changedHashes = new LongLinkedOpenHashSet();
+
+  public InputPublisher(LeaderTerm term, ShardRouter router, Repairs repairs) {
+    this.term = term;
+    this.repairs = repairs;
+    this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_UPDATES);
+    this.publication = new CoalescedTask(term.loop(), this::publishChanges);
+  }
+
+  public boolean hasSubscribers(long factHash) {
+    return subscriptions.containsKey(factHash);
+  }
+
+  public void receiveRequests(ShardMessage message) {
+    Reader reader =
+        readers.computeIfAbsent(
+            message.getSourceShard(), shard -> new Reader(channels.getChannel(shard)));
+    if (message.getSourceTerm() < reader.term) {
+      return;
+    }
+    if (message.getSessionId() != reader.channel.sessionId) {
+      startSession(reader, message);
+    }
+    reader.channel.recordReceipt(message);
+    if (reader.deferredMessages.size() < MAX_DEFERRED_MESSAGE_COUNT) {
+      reader.deferredMessages.add(message);
+    } else {
+      reader.channel.isBroken = true;
+    }
+    if (message.getIsPing() || reader.channel.isBroken) {
+      reader.channel.getBuilder(0);
+    }
+    applyDeferredMessages(reader);
+  }
+
+  private void startSession(Reader reader, ShardMessage message) {
+    reader.term = message.getSourceTerm();
+    reader.channel.startSession(message.getSessionId());
+    reader.deferredMessages.clear();
+    if (reader.subscriptionCount > 0) {
+      for (long hash : subscriptions.keySet().toLongArray()) {
+        removeSubscriptions(hash, subscription -> subscription.reader.equals(reader));
+      }
+    }
+  }
+
+  /** The evidence table has advanced. */
+  public void onRevision() {
+    readers.values().forEach(this::applyDeferredMessages);
+  }
+
+  private void applyDeferredMessages(Reader reader) {
+    while (!reader.deferredMessages.isEmpty()
+        && reader.deferredMessages.element().getRevision() <= term.evidence().getRevision()) {
+      for (InputRequest request : reader.deferredMessages.remove().getRequestsList()) {
+        applyRequest(reader, request);
+      }
+    }
+  }
+
+  /** A request replaces the reader's earlier one for that key. */
+  private void applyRequest(Reader reader, InputRequest request) {
+    long hash = KeyHash.of(KeyHash.FACT, request.getKey().toByteArray());
+    Subscription added = new Subscription(reader, request);
+    // Before the removal, so that a fact that stays awaited never has a count of 0.
+    if (request.getIsAwaited()) {
+      repairs.updateWaiterCount(hash, 1);
+    }
+    boolean isRepeated =
+        removeSubscriptions(
+            hash,
+            old -> old.reader.equals(reader) && old.request.getKey().equals(request.getKey()));
+    if (isRepeated || request.getNeedsStatus()) {
+      added.sentStatus = InputStatus.INPUT_STATUS_UNKNOWN;
+    }
+    if (!request.getIsCancelled()) {
+      subscriptions.computeIfAbsent(hash, _ -> new ArrayList<>(2)).add(added);
+      reader.subscriptionCount++;
+      onStatusChange(hash);
+    }
+  }
+
+  private boolean removeSubscriptions(long hash, Predicate<Subscription> shouldRemove) {
+    List<Subscription> list = subscriptions.getOrDefault(hash, List.of());
+    int initialCount = list.size();
+    for (int index = initialCount - 1; index >= 0; index--) {
+      if (shouldRemove.test(list.get(index))) {
+        Subscription removed = list.remove(index);
+        removed.reader.subscriptionCount--;
+        if (removed.request.getIsAwaited()) {
+          repairs.updateWaiterCount(hash, -1);
+        }
+      }
+    }
+    if (initialCount > 0 && list.isEmpty()) {
+      subscriptions.remove(hash);
+    }
+    return list.size() < initialCount;
+  }
+
+  /** The fact's record has applied, or the status of its repair has changed. */
+  public void onStatusChange(long factHash) {
+    if (subscriptions.containsKey(factHash)) {
+      changedHashes.add(factHash);
+      publication.queueRun();
+    }
+  }
+
+  private void publishChanges() {
+    LongArrayList batch = new LongArrayList();
+    while (!changedHashes.isEmpty()) {
+      batch.clear();
+      while (!changedHashes.isEmpty() && batch.size() < ReadBatch.CAPACITY) {
+        batch.add(changedHashes.removeFirstLong());
+      }
+      term.store().getTable().prefetchAll(batch);
+      batch.forEach(this::publishFact);
+    }
+  }
+
+  private void publishFact(long hash) {
+    // A message promises that its records were current at its revision, so that is read first.
+    long revision = term.evidence().getRevision();
+    FactRecord record = term.store().get(hash);
+    boolean isPending = term.log().isPending(hash);
+    ByteString copy =
+        !isPending && record != null && term.store().isCurrent(record) && !term.store().lacksSweep()
+            ? UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes())
+            : null;
+    if (isPending) {
+      term.log().expediteIfAwaited(hash);
+    }
+    removeSubscriptions(
+        hash,
+        subscription -> {
+          InputUpdate.Builder update =
+              InputUpdate.newBuilder()
+                  .setKey(subscription.request.getKey())
+                  .setStatus(InputStatus.INPUT_STATUS_PENDING);
+          if (isPending) {
+            return sendStatus(subscription, update);
+          } else if (record == null || !record.getKey().equals(update.getKey())) {
+            return sendStatus(subscription, update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED));
+          } else if (copy != null) {
+            return sendCommit(subscription, record, update.setRecord(copy), revision);
+          }
+          repairs.requestRepair(record, subscription.request.getReadLevel(), update);
+          return sendStatus(subscription, update);
+        });
+  }
+
+  /** Sends {@code update} unless the reader knows it. Returns false: the subscription goes on. */
+  private static boolean sendStatus(Subscription subscription, InputUpdate.Builder update) {
+    if (update.getStatus() != subscription.sentStatus
+        || !update.getFailureMessage().equals(subscription.sentFailure)) {
+      subscription.sentStatus = update.getStatus();
+      subscription.sentFailure = update.getFailureMessage();
+      int byteCount = update.getKey().size() + subscription.sentFailure.length();
+      subscription.reader.channel.getBuilder(byteCount).addUpdates(update);
+    }
+    return false;
+  }
+
+  /** Sends a commit, or the next part of its segments. Returns whether the commit was sent. */
+  private boolean sendCommit(
+      Subscription subscription, FactRecord record, InputUpdate.Builder update, long revision) {
+    ShardChannels.Channel channel = subscription.reader.channel;
+    ShardMessage.Builder message =
+        channel.getBuilder(update.getKey().size() + update.getRecord().size());
+    message.setRevision(Math.min(message.getRevision(), revision));
+    if (record.getListedClosure().getSegmentCount() > 0) {
+      subscription.transfer =
+          new SegmentAttacher(term.store().getSegments(), channel, message)
+              .attachSegments(
+                  record, subscription.transfer, subscription.request.getPart(), update);
+    }
+    boolean isComplete = !update.hasNextPart();
+    subscription.sentStatus = InputStatus.INPUT_STATUS_PENDING;
+    message.addUpdates(
+        isComplete ? update.setStatus(InputStatus.INPUT_STATUS_VALID) : update.clearRecord());
+    return isComplete;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.factd.core.repair.input;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.ReadBatch;
+import dev.factd.core.fact.SegmentStore;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.root.RootRecord;
+import dev.factd.core.wire.ShardMessage;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads inputs without a message: evidence from the node's table, and facts from a local replica or
+ * from the copies that other leaders have sent. A fact is recommitted only after it went stale, so
+ * any current copy is the newest.
+ */
+public final class InputResolver {
+  private static final long MAX_CACHED_BYTES = 16 << 20;
+  private static final int COPY_OVERHEAD_BYTES = 256;
+
+  /** The input's leader found {@code record} current at {@code checkedRevision}. */
+  private record Copy(FactRecord record, long checkedRevision) {
+    long getByteCount() {
+      return record.getBytes().length + (long) COPY_OVERHEAD_BYTES;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final ShardRouter router;
+  private final DependencyIndex index;
+  private final ReadBatch readBatch = new ReadBatch(ReadBatch.CAPACITY);
+  // Least recently used first.
+  private final Object2ObjectLinkedOpenCustomHashMap<InputRef, Copy> copies =
+      new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
+  private long cachedBytes;
+
+  public InputResolver(LeaderTerm term, ShardRouter router, DependencyIndex index) {
+    this.term = term;
+    this.router = router;
+    this.index = index;
+  }
+
+  /** Starts to load the local copies of the records' first input facts into the CPU cache. */
+  public void prefetchInputs(List<FactRecord> records) {
+    for (FactRecord record : records) {
+      List<InputRef> inputs = record.getInputs();
+      for (int position = 0; position < inputs.size() && !readBatch.isFull(); position++) {
+        InputRef input = inputs.get(position);
+        if (input.isFact()) {
+          readBatch.add(router.getLocalStore(router.getShard(input)), input.getHash());
+        }
+      }
+    }
+    readBatch.prefetch();
+  }
+
+  /** Returns null for a fact of which this node has no current copy. */
+  public @Nullable ResolvedInput resolveInput(InputRef input) {
+    if (!input.isFact()) {
+      return readEvidence(input);
+    }
+    FactStore source = router.getLocalStore(router.getShard(input));
+    FactRecord record = source == null ? null : source.findCurrent(input.getHash(), input.getKey());
+    if (source != null && record != null && importSegments(record, source.getSegments()::get)) {
+      return ResolvedInput.of(input, record);
+    }
+    Copy copy = copies.getAndMoveToLast(input);
+    return copy != null
+            && term.store().isCurrent(copy.record())
+            && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
+        ? ResolvedInput.of(input, copy.record())
+        : null;
+  }
+
+  private ResolvedInput readEvidence(InputRef input) {
+    long absentVersion = term.evidence().getAbsentVersion();
+    RootRecord row = term.evidence().getRecord(input.getHash());
+    if (row == null) {
+      return new ResolvedInput(input.withVersion(absentVersion, true), 0, ByteString.EMPTY, null);
+    }
+    // The row of another key with the same hash still has the version that closures compare.
+    boolean isAbsent = row.isDeleted() || !row.key().equals(input.copyKey());
+    return new ResolvedInput(
+        input.withVersion(row.version(), isAbsent),
+        row.valueVersion(),
+        isAbsent ? ByteString.EMPTY : row.value(),
+        null);
+  }
+
+  /** Caches a commit from {@code message}. A missing segment makes the copy not current. */
+  void addCopy(InputRef input, FactRecord record, ShardMessage message) {
+    importSegments(
+        record,
+        segmentId ->
+            message.containsSegments(segmentId)
+                ? message.getSegmentsOrThrow(segmentId).toByteArray()
+                : null);
+    Copy copy = new Copy(record, message.getRevision());
+    Copy replaced = copies.putAndMoveToLast(input, copy);
+    cachedBytes += copy.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
+    while (cachedBytes > MAX_CACHED_BYTES) {
+      cachedBytes -= copies.removeFirst().getByteCount();
+    }
+  }
+
+  /** Logs a segment unless this shard has it. */
+  void importSegment(long segmentId, ByteString encoding) {
+    if (!term.store().getSegments().contains(segmentId)) {
+      index.addSegment(segmentId, encoding.toByteArray());
+    }
+  }
+
+  /** Logs the record's segments that this shard lacks. Returns false if {@code source} does too. */
+  private boolean importSegments(FactRecord record, SegmentStore.Source source) {
+    Closure closure = record.getListedClosure();
+    return closure.getSegmentCount() == 0
+        || SegmentStore.visitSegments(
+            closure,
+            source,
+            segmentId -> !term.store().getSegments().contains(segmentId),
+            index::addSegment);
+  }
+}

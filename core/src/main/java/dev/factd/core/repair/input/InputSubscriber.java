@@ -1,0 +1,197 @@
+package dev.factd.core.repair.input;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.Dictionary;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.InputRequest;
+import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.ShardMessage;
+import dev.factd.core.wire.ShardMessageKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Requests input facts from their leaders, which push each one when it is VALID. A request is sent
+ * once. After a lost message or a change of leader, a new session repeats the open requests.
+ */
+public final class InputSubscriber {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The open requests to one shard. */
+  private static final class Source {
+    final ShardChannels.Channel channel;
+    final Map<InputRef, RequestedInput> inputs =
+        new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
+    boolean hasRepliedSinceCheck;
+
+    Source(ShardChannels.Channel channel) {
+      this.channel = channel;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final ShardRouter router;
+  private final InputResolver resolver;
+  private final ShardChannels channels;
+  private final Int2ObjectMap<Source> sources = new Int2ObjectOpenHashMap<>();
+  // The end of a wait is sent at the next tick. It would otherwise follow the start of that wait
+  // around a dependency cycle for ever.
+  private final List<RequestedInput> formerlyAwaited = new ArrayList<>();
+  private long checkedNanos;
+
+  public InputSubscriber(LeaderTerm term, ShardRouter router, InputResolver resolver) {
+    this.term = term;
+    this.router = router;
+    this.resolver = resolver;
+    this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_REQUESTS);
+    this.checkedNanos = term.loop().getNanoTime();
+  }
+
+  RequestedInput acquireInput(InputRef ref, boolean isAwaited, int readLevel, boolean needsStatus) {
+    int shard = router.getShard(ref);
+    RequestedInput input =
+        getSource(shard).inputs.computeIfAbsent(ref, _ -> new RequestedInput(ref, shard));
+    boolean isNew = input.userCount == 0 || (needsStatus && !input.needsStatus);
+    input.userCount++;
+    input.awaitedUserCount += isAwaited ? 1 : 0;
+    input.readLevel = Math.max(input.readLevel, readLevel);
+    input.needsStatus |= needsStatus;
+    if (isNew || (isAwaited && !input.isAwaited)) {
+      sendRequest(input);
+    }
+    return input;
+  }
+
+  void updateUsers(RequestedInput input, int userDelta, int awaitedUserDelta) {
+    if (input.isDelivered()) {
+      return;
+    }
+
+    input.userCount += userDelta;
+    input.awaitedUserCount += awaitedUserDelta;
+    if (input.userCount == 0) {
+      getSource(input.shard).inputs.remove(input.ref);
+    }
+    if (input.userCount == 0 || (input.awaitedUserCount > 0 && !input.isAwaited)) {
+      sendRequest(input);
+    } else if (input.awaitedUserCount == 0 && input.isAwaited) {
+      formerlyAwaited.add(input);
+    }
+  }
+
+  private Source getSource(int shard) {
+    Source source = sources.get(shard);
+    if (source == null) {
+      source = new Source(channels.getChannel(shard));
+      sources.put(shard, source);
+      startSession(source);
+    }
+    return source;
+  }
+
+  private void startSession(Source source) {
+    source.channel.startSession(term.random().nextLong());
+    for (RequestedInput input : source.inputs.values()) {
+      input.needsStatus |= input.isBlocked();
+      sendRequest(input);
+    }
+  }
+
+  private void sendRequest(RequestedInput input) {
+    input.isAwaited = input.awaitedUserCount > 0;
+    InputRequest.Builder request =
+        InputRequest.newBuilder()
+            .setKey(UnsafeByteOperations.unsafeWrap(input.ref.getKey()))
+            .setIsCancelled(input.userCount == 0)
+            .setIsAwaited(input.isAwaited)
+            .setReadLevel(input.readLevel)
+            .setNeedsStatus(input.needsStatus);
+    if (input.nextPart != null) {
+      request.setPart(input.nextPart);
+    }
+    getSource(input.shard).channel.getBuilder(input.ref.getKey().length + 16).addRequests(request);
+  }
+
+  public void receiveUpdates(ShardMessage message) {
+    Source source = getSource(message.getSourceShard());
+    if (message.getSessionId() != source.channel.sessionId) {
+      return;
+    }
+    source.channel.recordReceipt(message);
+    source.hasRepliedSinceCheck = true;
+    for (InputUpdate update : message.getUpdatesList()) {
+      RequestedInput input =
+          source.inputs.get(InputRef.of(KeyHash.FACT, update.getKey().toByteArray()));
+      if (input != null) {
+        applyUpdate(source, input, update, message);
+      }
+    }
+  }
+
+  private void applyUpdate(
+      Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
+    input.status = update.getStatus();
+    input.failure = update.getFailureMessage();
+    if (input.isDelivered()) {
+      source.inputs.remove(input.ref);
+      byte[] encoding = update.getRecord().toByteArray();
+      resolver.addCopy(
+          input.ref, new FactRecord(input.ref.getHash(), encoding, Dictionary.EMPTY), message);
+    } else if (update.hasNextPart() && !update.getNextPart().equals(input.nextPart)) {
+      importPart(input, update, message);
+    }
+    Set<Runnable> listeners = input.listeners;
+    input.listeners = new LinkedHashSet<>(2);
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Logs a part of an input's segments, and requests the next one when they have applied. */
+  private void importPart(RequestedInput input, InputUpdate update, ShardMessage message) {
+    input.nextPart = update.getNextPart();
+    for (long segmentId : update.getSegmentIdsList()) {
+      resolver.importSegment(segmentId, message.getSegmentsOrThrow(segmentId));
+    }
+    term.log().afterApplied(() -> repeatOpenRequest(input), () -> {});
+  }
+
+  private void repeatOpenRequest(RequestedInput input) {
+    if (input.userCount > 0 && !input.isDelivered()) {
+      sendRequest(input);
+    }
+  }
+
+  /** Another shard has a new leader, which lacks this leader's requests. */
+  public void onLeaderChange(int shard) {
+    if (sources.containsKey(shard)) {
+      startSession(sources.get(shard));
+    }
+  }
+
+  /** Replaces broken sessions, and pings the silent ones, whose last message may be lost. */
+  public void tick(long now) {
+    formerlyAwaited.forEach(this::repeatOpenRequest);
+    formerlyAwaited.clear();
+    if (now - checkedNanos < CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    checkedNanos = now;
+    for (Source source : sources.values()) {
+      if (source.channel.isBroken) {
+        startSession(source);
+      } else if (!source.hasRepliedSinceCheck && !source.inputs.isEmpty()) {
+        source.channel.getBuilder(0).setIsPing(true);
+      }
+      source.hasRepliedSinceCheck = false;
+    }
+  }
+}

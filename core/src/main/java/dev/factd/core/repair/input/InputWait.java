@@ -1,0 +1,70 @@
+package dev.factd.core.repair.input;
+
+import com.google.common.collect.Iterables;
+import dev.factd.core.fact.InputRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The input facts that one task or one read waits for. It waits for one at a time, in order. */
+public final class InputWait {
+  private final InputSubscriber subscriber;
+  private final Runnable onChange;
+  private final List<RequestedInput> inputs = new ArrayList<>(2);
+  private int blockerIndex;
+  private boolean isAwaited;
+
+  /** {@code onChange} runs when the status of the input that {@link #advance} returned changes. */
+  public InputWait(InputSubscriber subscriber, boolean isAwaited, Runnable onChange) {
+    this.subscriber = subscriber;
+    this.isAwaited = isAwaited;
+    this.onChange = onChange;
+  }
+
+  /** Requests an input. With {@code needsStatus}, its leader answers even if it is PENDING. */
+  public void addInput(InputRef ref, int readLevel, boolean needsStatus) {
+    inputs.add(subscriber.acquireInput(ref, isAwaited, readLevel, needsStatus));
+  }
+
+  /** Moves on to the next input that is not delivered and {@code isNeeded}, and returns it. */
+  public @Nullable RequestedInput advance(Predicate<RequestedInput> isNeeded) {
+    for (; blockerIndex < inputs.size(); blockerIndex++) {
+      RequestedInput input = inputs.get(blockerIndex);
+      if (!input.isDelivered() && isNeeded.test(input)) {
+        input.listeners.add(onChange);
+        return input;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the input that {@link #advance} returned last. */
+  public RequestedInput getBlocker() {
+    return inputs.get(blockerIndex);
+  }
+
+  public List<RequestedInput> getInputs() {
+    return inputs;
+  }
+
+  public boolean areAllDelivered() {
+    return Iterables.all(inputs, RequestedInput::isDelivered);
+  }
+
+  /** Passes the start or the end of a lookup's wait on to the inputs. */
+  public void setAwaited(boolean isNowAwaited) {
+    if (isAwaited != isNowAwaited) {
+      isAwaited = isNowAwaited;
+      inputs.forEach(input -> subscriber.updateUsers(input, 0, isNowAwaited ? 1 : -1));
+    }
+  }
+
+  /** Cancels the requests that nothing else uses. Call it once. */
+  public void close() {
+    for (RequestedInput input : inputs) {
+      input.listeners.remove(onChange);
+      subscriber.updateUsers(input, -1, isAwaited ? -1 : 0);
+    }
+  }
+}

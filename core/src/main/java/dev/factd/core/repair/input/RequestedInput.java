@@ -1,0 +1,66 @@
+package dev.factd.core.repair.input;
+
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.SegmentCursor;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input fact that this leader has requested from that fact's leader, for any number of tasks.
+ */
+public final class RequestedInput {
+  final InputRef ref;
+  final int shard;
+
+  /** Each runs once, at the next change of the status. */
+  Set<Runnable> listeners = new LinkedHashSet<>(2);
+
+  InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
+  String failure = "";
+
+  /** The first closure segment that has not arrived, after a part of them has. */
+  @Nullable SegmentCursor nextPart;
+
+  int userCount;
+  int awaitedUserCount;
+  int readLevel;
+  boolean needsStatus;
+
+  /** What the input's leader was last told. */
+  boolean isAwaited;
+
+  RequestedInput(InputRef ref, int shard) {
+    this.ref = ref;
+    this.shard = shard;
+  }
+
+  public InputRef getRef() {
+    return ref;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public InputStatus getStatus() {
+    return status;
+  }
+
+  public @Nullable String getFailure() {
+    return status == InputStatus.INPUT_STATUS_FAILED ? failure : null;
+  }
+
+  /** Whether a commit has arrived, which ends the request. */
+  public boolean isDelivered() {
+    return status == InputStatus.INPUT_STATUS_VALID;
+  }
+
+  /** Whether no repair that would deliver the input is making progress. */
+  public boolean isBlocked() {
+    return status == InputStatus.INPUT_STATUS_FAILED
+        || status == InputStatus.INPUT_STATUS_UNDEFINED
+        || status == InputStatus.INPUT_STATUS_BLOCKED;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.factd.core.repair.input;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.protocol.Input;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input as the leader read it. The leader, not the worker, is the authority on versions.
+ *
+ * @param valueVersion the version that last changed the value
+ * @param fact null for an evidence record
+ */
+public record ResolvedInput(
+    InputRef ref, long valueVersion, ByteString value, @Nullable FactRecord fact) {
+  public static ResolvedInput of(InputRef input, FactRecord fact) {
+    return new ResolvedInput(
+        input.withVersion(fact.getVersion(), false), fact.getValueVersion(), fact.getValue(), fact);
+  }
+
+  public void addTo(ClosureBuilder closure) {
+    if (fact == null) {
+      closure.addEvidence(ref);
+    } else {
+      fact.addClosureTo(closure);
+    }
+  }
+
+  public boolean isCurrent(EvidenceTable evidence, FactStore store) {
+    return fact == null
+        ? evidence.getVersion(ref.getHash()) <= ref.getVersion()
+        : store.isCurrent(fact);
+  }
+
+  public int getByteCount() {
+    return ref.getKey().length + value.size() + 16;
+  }
+
+  public Input toMessage() {
+    return Input.newBuilder()
+        .setKindValue(ref.getKind())
+        .setKeyBytes(UnsafeByteOperations.unsafeWrap(ref.getKey()))
+        .setVersion(ref.getPublicVersion())
+        .setValue(value)
+        .build();
+  }
+}

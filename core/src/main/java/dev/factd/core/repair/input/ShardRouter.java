@@ -1,0 +1,18 @@
+package dev.factd.core.repair.input;
+
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.wire.ShardMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Locates the other shards. */
+public interface ShardRouter {
+  /** Returns the shard that owns an input fact. */
+  int getShard(InputRef input);
+
+  /** Returns this node's replica of a shard, if it has one that has caught up. */
+  @Nullable FactStore getLocalStore(int shard);
+
+  /** Sends {@code message} to the leader of its target shard. It may be lost. */
+  void sendShardMessage(ShardMessage message);
+}

@@ -1,0 +1,189 @@
+package dev.factd.core.repair.policy;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which repair gets the next slot. Traffic classes share the slot time by weight, the flows
+ * of a class share it equally, and a flow goes by rank. The policy has no clock and no side
+ * effects. One thread uses an instance.
+ *
+ * <p>{@link #peekRepair} selects a repair. The methods that refer to the <em>selected</em> repair
+ * may follow it only if no repair was added in between.
+ */
+public final class RepairPolicy<R extends Repair> {
+  /** Awaited repairs that were added within this many intervals keep their order. */
+  static final int INTERVALS_PER_EPOCH = 10;
+
+  /** From this read level on, a fact is repaired after every change of a churning key. */
+  static final int POPULAR_READ_LEVEL = 3;
+
+  private static final int MAX_DEPTH = (1 << 10) - 1;
+
+  private enum TrafficClass {
+    AWAITED(28),
+    CHANGE(4),
+    CHURN(2),
+    POPULAR_CHURN(1),
+    RETRY(1);
+
+    final int weight;
+
+    TrafficClass(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  private final class ClassQueue extends FairQueue.Member {
+    final TrafficClass trafficClass;
+    final Long2ObjectMap<Flow> flowsById = new Long2ObjectOpenHashMap<>();
+    final FairQueue<Flow> flows = new FairQueue<>();
+
+    ClassQueue(TrafficClass trafficClass) {
+      this.trafficClass = trafficClass;
+    }
+
+    boolean isLive(R repair) {
+      return repair.isQueued() && repair.isAwaited() == (trafficClass == TrafficClass.AWAITED);
+    }
+  }
+
+  private final class Flow extends FairQueue.Member {
+    final ClassQueue parent;
+    final long id;
+    final RankedQueue<R> repairs;
+    // In the present interval.
+    int waitCount;
+    boolean isPaused;
+
+    Flow(ClassQueue parent, long id) {
+      this.parent = parent;
+      this.id = id;
+      this.repairs = new RankedQueue<>(parent::isLive);
+    }
+
+    boolean isLimited() {
+      return waitCount > 0 || isPaused;
+    }
+
+    void activate() {
+      parent.flows.addMember(this);
+      classes.addMember(parent);
+    }
+  }
+
+  private final Map<TrafficClass, ClassQueue> classQueues = new EnumMap<>(TrafficClass.class);
+  private final FairQueue<ClassQueue> classes = new FairQueue<>();
+  private final List<Flow> limitedFlows = new ArrayList<>();
+  private long intervalCount;
+  private int maxWaitCount;
+
+  /** See {@link #startInterval} for {@code maxWaitCount}. */
+  public RepairPolicy(int maxWaitCount) {
+    this.maxWaitCount = maxWaitCount;
+  }
+
+  /** Adds a queued repair. Add it again when its properties change; it is selected only once. */
+  public void addRepair(R repair) {
+    long depth = Math.min(repair.getDepth(), MAX_DEPTH);
+    long readRank = (long) (Repair.MAX_READ_LEVEL - repair.getReadLevel()) << 10 | depth;
+    if (repair.isAwaited()) {
+      // Under overload the oldest lookups are about to time out, so the newest epoch comes first.
+      long epoch = intervalCount / INTERVALS_PER_EPOCH;
+      addToClass(TrafficClass.AWAITED, repair, -((long) repair.getReadLevel() << 48 | epoch));
+    } else if (repair.isRetry()) {
+      addToClass(TrafficClass.RETRY, repair, 0);
+    } else if (!repair.isChurning()) {
+      addToClass(TrafficClass.CHANGE, repair, readRank);
+    } else {
+      // Facts that share an input are adjacent, so that one repair of that input serves them all.
+      long bucket = Byte.toUnsignedLong(repair.getInputHashBucket()) >>> 3;
+      addToClass(
+          TrafficClass.CHURN, repair, repair.getStaleRevision() << 15 | bucket << 10 | depth);
+      if (repair.getReadLevel() >= POPULAR_READ_LEVEL) {
+        addToClass(TrafficClass.POPULAR_CHURN, repair, readRank);
+      }
+    }
+  }
+
+  private void addToClass(TrafficClass trafficClass, R repair, long rank) {
+    ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
+    Flow flow = queue.flowsById.computeIfAbsent(repair.getFlowId(), id -> new Flow(queue, id));
+    flow.repairs.addElement(repair.isExpedited() ? Long.MIN_VALUE : rank, repair);
+    flow.activate();
+  }
+
+  /** Selects the repair that should start next, or returns null if none may start. */
+  public @Nullable R peekRepair() {
+    for (ClassQueue queue; (queue = classes.peekFirst()) != null; classes.removeFirst()) {
+      for (Flow flow; (flow = queue.flows.peekFirst()) != null; queue.flows.removeFirst()) {
+        R repair = flow.isPaused ? null : flow.repairs.peekFirst();
+        if (repair != null && (repair.isExpedited() || flow.waitCount < maxWaitCount)) {
+          return repair;
+        }
+        if (!flow.isLimited()) {
+          queue.flowsById.remove(flow.id);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the selected repair and those that probably follow it. Some may not be queued. */
+  public Iterable<R> getUpcomingRepairs() {
+    return getSelectedFlow().repairs.getFirstBucket();
+  }
+
+  /** Removes the selected repair, which now takes a slot for about {@code slotNanos}. */
+  public void recordStart(long slotNanos) {
+    Flow flow = getSelectedFlow();
+    flow.repairs.getFirstBucket().remove();
+    flow.parent.flows.chargeFirst(slotNanos);
+    classes.chargeFirst(slotNanos / flow.parent.trafficClass.weight);
+  }
+
+  /** Removes the selected repair, which now waits for an input. */
+  public void recordWait() {
+    Flow flow = getSelectedFlow();
+    if (!flow.repairs.getFirstBucket().remove().isExpedited()) {
+      limitFlow(flow).waitCount++;
+    }
+  }
+
+  /** Selects no repair from the flow of the selected one until the next interval. */
+  public void pauseFlow() {
+    limitFlow(getSelectedFlow()).isPaused = true;
+  }
+
+  /**
+   * Begins an interval in which each flow may make {@code maxWaitCount} further repairs wait.
+   * Waiting takes no slot, so without this limit a storm would request all its inputs at once.
+   */
+  public void startInterval(int maxWaitCount) {
+    this.maxWaitCount = maxWaitCount;
+    intervalCount++;
+    for (Flow flow : limitedFlows) {
+      flow.waitCount = 0;
+      flow.isPaused = false;
+      flow.activate();
+    }
+    limitedFlows.clear();
+  }
+
+  private Flow limitFlow(Flow flow) {
+    if (!flow.isLimited()) {
+      limitedFlows.add(flow);
+    }
+    return flow;
+  }
+
+  private Flow getSelectedFlow() {
+    return Objects.requireNonNull(Objects.requireNonNull(classes.peekFirst()).flows.peekFirst());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.factd.core.repair.worker;
+
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.FunctionStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One function at one shard leader: its current version, its workers and its compute time. */
+public final class FunctionState {
+  /** Assumed until a run has been measured. It is long, so that nothing is prefetched. */
+  private static final long INITIAL_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Even a function that returns at once costs its leader about this much. */
+  private static final long MIN_COMPUTE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
+  private final String name;
+  private final long hash;
+  final List<Offer> offers = new ArrayList<>();
+  private int version;
+  private long revision;
+  private int workerCount;
+  private long workerGroupId;
+  private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
+  private int sampleCount;
+  private int staleCount;
+  private int failedCount;
+
+  FunctionState(String name) {
+    this.name = name;
+    this.hash = KeyHash.of(KeyHash.FUNCTION, name);
+  }
+
+  /** Call after {@link #offers} or the function's version has changed. */
+  void refresh(EvidenceTable evidence) {
+    // Read first, so that a change in between makes the next result stale.
+    revision = evidence.getVersion(hash);
+    version = EvidenceTable.getFunctionVersion(evidence.getRecord(hash));
+    List<Offer> current = offers.stream().filter(Offer::isCurrent).toList();
+    workerCount = current.size();
+    workerGroupId =
+        current.stream().mapToLong(offer -> offer.getSession().functionsHash).distinct().sum();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  public int getVersion() {
+    return version;
+  }
+
+  /** Returns the revision of {@link #getVersion} in the evidence table. */
+  public long getRevision() {
+    return revision;
+  }
+
+  /** Returns the number of workers that have the current version. */
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  /** Functions with the same id run on the same workers, and so compete for the same slots. */
+  public long getWorkerGroupId() {
+    return workerGroupId;
+  }
+
+  public long getMeanComputeNanos() {
+    return meanComputeNanos;
+  }
+
+  /** Whether any run has returned in this term. */
+  public boolean hasReturned() {
+    return sampleCount > 0;
+  }
+
+  public void recordComputeTime(long computeNanos) {
+    sampleCount = Math.min(sampleCount + 1, 16);
+    meanComputeNanos +=
+        (Math.max(computeNanos, MIN_COMPUTE_NANOS) - meanComputeNanos) / sampleCount;
+  }
+
+  public void addStaleCount(int delta) {
+    staleCount += delta;
+  }
+
+  public void addFailedCount(int delta) {
+    failedCount += delta;
+  }
+
+  boolean isUnused() {
+    return staleCount == 0 && offers.isEmpty();
+  }
+
+  public FunctionStatus.Builder describeStatus() {
+    return FunctionStatus.newBuilder()
+        .setFunction(name)
+        .setVersion(version)
+        .setStaleCount(staleCount)
+        .setFailedCount(failedCount)
+        .setWorkerCount(workerCount);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.factd.core.repair.worker;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The flow control between one shard leader and one worker. The window is a number of slots. A slot
+ * needs several leases of a short function in flight to stay busy, so such a lease takes only a
+ * fraction of a slot from the window.
+ */
+final class LeaseWindow {
+  /** Covers the batching of results and leases, and the variance of the compute times. */
+  private static final long MIN_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+  /** The worker's round trip, the barrier's, and one for their variance. */
+  private static final int PREFETCH_ROUND_TRIPS = 3;
+
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MAX_LEASES_PER_SLOT = 128;
+
+  private long roundTripNanos;
+  private double usedSlots;
+  // What the shard may use because the other shards leave it, if that exceeds its equal share.
+  private double borrowedSlots;
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Follows the lower samples, since the higher ones include pauses that no prefetch covers. */
+  void recordRoundTrip(long sampleNanos) {
+    long errorNanos = Math.clamp(sampleNanos, 0, MAX_ROUND_TRIP_NANOS) - roundTripNanos;
+    roundTripNanos += errorNanos / (errorNanos < 0 ? 2 : 16);
+  }
+
+  /** Takes and returns the part of a slot that a lease of {@code computeNanos} keeps busy. */
+  double acquireSlots(long computeNanos) {
+    double cycleNanos =
+        computeNanos + MIN_PREFETCH_NANOS + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
+    double slots = Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT);
+    usedSlots += slots;
+    return slots;
+  }
+
+  void releaseSlots(double slots) {
+    usedSlots -= slots;
+  }
+
+  /** Returns the used part of the window, which is full at 1. */
+  double getUsage(int slotCount, int shardCount) {
+    return usedSlots / Math.clamp(borrowedSlots, (double) slotCount / shardCount, slotCount);
+  }
+
+  /**
+   * Gives the shard the share of the slots that it has of the worker's leases, so that the windows
+   * of all shards add up to {@code slotCount}. A window at most doubles, or a trickle of repairs
+   * would let every shard grant all slots when a storm starts.
+   */
+  void resize(int slotCount, int ownLeaseCount, int heldLeaseCount) {
+    double share = (double) ownLeaseCount / Math.max(1, heldLeaseCount);
+    borrowedSlots = Math.min(share * slotCount, 2 * usedSlots);
+  }
+}

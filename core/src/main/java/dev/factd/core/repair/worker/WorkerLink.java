@@ -1,0 +1,87 @@
+package dev.factd.core.repair.worker;
+
+import dev.factd.protocol.LeaseBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One shard leader's view of one worker stream. Runs on the shard loop. */
+public final class WorkerLink {
+  /** A worker gets no further lease while the inputs of its leases have this size. */
+  public static final long MAX_LEASED_BYTES = 16 << 20;
+
+  // A healthy worker that holds no lease may send nothing, so a suspension must end by itself.
+  private static final long MAX_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  final WorkerSession session;
+  final Map<FunctionState, List<Offer>> offers = new LinkedHashMap<>();
+  final LeaseWindow window = new LeaseWindow();
+  final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
+  boolean hasUrgentLease;
+
+  /** A barrier and a leadership check have passed since this leader learned of the stream. */
+  boolean isAdmitted;
+
+  int leaseCount;
+  private long leasedBytes;
+  private long resizedMessageNanos;
+  private long suspendedNanos;
+  private boolean isSuspended;
+
+  WorkerLink(WorkerSession session) {
+    this.session = session;
+  }
+
+  public long getLeasedBytes() {
+    return leasedBytes;
+  }
+
+  public void addLeasedBytes(long delta) {
+    leasedBytes += delta;
+  }
+
+  /** Stops the grants to this worker until its next message. */
+  public void suspend(long now) {
+    isSuspended = true;
+    suspendedNanos = now;
+  }
+
+  /** Whether another lease fits into {@code windowCount} times the window. */
+  boolean hasRoom(int shardCount, int windowCount) {
+    int slotCount = session.getSlotCount();
+    return isAdmitted
+        && !isSuspended
+        && leasedBytes < MAX_LEASED_BYTES
+        && leaseCount < session.getMaxLeaseCount()
+        && (slotCount == 0 || window.getUsage(slotCount, shardCount) < windowCount);
+  }
+
+  /** Whether a further lease would probably start at once. */
+  boolean hasIdleSlots() {
+    int heldCount =
+        Math.max(leaseCount, session.getHeldLeaseCount() + unsentLeases.getLeasesCount());
+    return heldCount < session.getSlotCount() * 3 / 4;
+  }
+
+  @Nullable Offer findUsableOffer(FunctionState function, long now) {
+    for (Offer offer : offers.getOrDefault(function, List.of())) {
+      if (offer.isUsable(now)) {
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  /** Applies the worker's last message to the window and to a suspension. */
+  void refresh(long now) {
+    long messageNanos = session.getLastMessageNanos();
+    if (messageNanos != resizedMessageNanos || leaseCount == 0) {
+      resizedMessageNanos = messageNanos;
+      window.resize(session.getSlotCount(), leaseCount, session.getHeldLeaseCount());
+    }
+    isSuspended &=
+        messageNanos - suspendedNanos <= 0 && now - suspendedNanos < MAX_SUSPENSION_NANOS;
+  }
+}

@@ -1,0 +1,212 @@
+package dev.factd.core.repair.worker;
+
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.protocol.Lease;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.WorkResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A shard leader's workers and their functions. It chooses the worker for each lease. */
+public final class WorkerPool {
+  // The leases of a node's shards answer the same message, and this delay lets them share one.
+  private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final LeaderTerm term;
+  private final IntSupplier shardCount;
+  private final Consumer<FunctionState> onFunctionChange;
+  private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
+  // By name: a worker of another function with the same hash must not get a fact.
+  private final Map<String, FunctionState> functions = new LinkedHashMap<>();
+  // Has every worker with room for a lease, in the order of their turns, and may have others.
+  private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
+  private final List<WorkerLink> linksWithUnsentLeases = new ArrayList<>();
+  private long roundTripNanos;
+
+  /** {@code onFunctionChange} is called after a function's version or workers have changed. */
+  public WorkerPool(
+      LeaderTerm term, IntSupplier shardCount, Consumer<FunctionState> onFunctionChange) {
+    this.term = term;
+    this.shardCount = shardCount;
+    this.onFunctionChange = onFunctionChange;
+  }
+
+  public Collection<FunctionState> getFunctions() {
+    return functions.values();
+  }
+
+  public FunctionState getFunction(String name) {
+    FunctionState function = functions.get(name);
+    if (function == null) {
+      function = new FunctionState(name);
+      functions.put(name, function);
+      refreshFunction(function);
+    }
+    return function;
+  }
+
+  /** Whether the limit leaves room for those of {@code names} that are new. */
+  public boolean hasRoomForFunctions(List<String> names) {
+    long newCount = names.stream().filter(name -> !functions.containsKey(name)).count();
+    return newCount == 0 || functions.size() + newCount <= Limits.MAX_FUNCTION_COUNT;
+  }
+
+  /** Reads the function's version again, and finds the workers that have it. */
+  public void refreshFunction(FunctionState function) {
+    function.refresh(term.evidence());
+    onFunctionChange.accept(function);
+  }
+
+  public boolean hasWorker(WorkerSession session) {
+    return links.containsKey(session);
+  }
+
+  /** The worker gets no lease before {@link #admitWorker}. */
+  public void addWorker(WorkerSession session) {
+    WorkerLink link = new WorkerLink(session);
+    links.put(session, link);
+    for (int index = 0; index < session.hello.getFunctionsCount(); index++) {
+      FunctionState function = getFunction(session.hello.getFunctions(index).getFunction());
+      Offer offer = new Offer(link, function, index);
+      link.offers.computeIfAbsent(function, _ -> new ArrayList<>(1)).add(offer);
+      function.offers.add(offer);
+      refreshFunction(function);
+    }
+  }
+
+  /** Call after a barrier and a leadership check that started after {@link #addWorker}. */
+  public void admitWorker(WorkerSession session) {
+    WorkerLink link = links.get(session);
+    if (link != null) {
+      link.isAdmitted = true;
+      candidates.add(link);
+      // Each shard has its own order, so that their first repairs go to different workers.
+      for (int count = term.random().nextInt(candidates.size()); count > 0; count--) {
+        candidates.addLast(candidates.getFirst());
+      }
+    }
+  }
+
+  public void removeWorker(WorkerSession session) {
+    WorkerLink link = links.remove(session);
+    if (link != null) {
+      link.isAdmitted = false;
+      candidates.remove(link);
+      link.offers.forEach(
+          (function, offers) -> {
+            function.offers.removeAll(offers);
+            // The ejected workers may be the only ones left.
+            function.offers.forEach(Offer::resetFailures);
+            refreshFunction(function);
+          });
+    }
+  }
+
+  /** Call when a message of the worker has arrived, before its results end their leases. */
+  public void refreshWorker(WorkerSession session, long now) {
+    WorkerLink link = links.get(session);
+    if (link != null) {
+      link.refresh(now);
+      candidates.add(link);
+    }
+  }
+
+  /** Returns a recent estimate of the round trip to a worker. */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  public void recordRoundTrip(WorkerLink link, long sampleNanos) {
+    link.window.recordRoundTrip(sampleNanos);
+    roundTripNanos = link.window.getRoundTripNanos();
+  }
+
+  /** Returns the offer that should get the function's next lease, or null if none has room. */
+  public @Nullable Offer findOffer(FunctionState function, long now) {
+    for (Iterator<WorkerLink> iterator = candidates.iterator(); iterator.hasNext(); ) {
+      WorkerLink link = iterator.next();
+      if (!link.hasRoom(shardCount.getAsInt(), 1)) {
+        iterator.remove();
+        continue;
+      }
+      Offer offer = link.findUsableOffer(function, now);
+      if (offer != null) {
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns another worker's offer of the same function, or else {@code failed}. It may exceed that
+   * worker's window, because a worker that fails at once is often the only one with room.
+   */
+  public Offer findAlternative(Offer failed, long now) {
+    List<Offer> offers = failed.function.offers;
+    int startIndex = term.random().nextInt(offers.size());
+    for (int count = 0; count < offers.size(); count++) {
+      Offer offer = offers.get((startIndex + count) % offers.size());
+      if (!offer.equals(failed)
+          && offer.isUsable(now)
+          && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)) {
+        return offer;
+      }
+    }
+    return failed;
+  }
+
+  /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
+  public double addLease(Offer offer, Lease.Builder lease, long now) {
+    WorkerLink link = offer.getWorker();
+    if (link.unsentLeases.getLeasesCount() == 0) {
+      linksWithUnsentLeases.add(link);
+    }
+    link.unsentLeases.addLeases(lease);
+    link.leaseCount++;
+    link.hasUrgentLease |= lease.getPriority() > 0;
+    offer.postponeProbe(now);
+    // A message costs far more than a lease, so a worker keeps its turn while it has idle slots.
+    if (!link.hasIdleSlots()) {
+      candidates.addLast(link);
+    }
+    return link.window.acquireSlots(offer.function.getMeanComputeNanos());
+  }
+
+  /** {@code slots} is the result of {@link #addLease}. */
+  public void removeLease(Offer offer, double slots) {
+    WorkerLink link = offer.getWorker();
+    link.leaseCount--;
+    link.window.releaseSlots(slots);
+    candidates.add(link);
+  }
+
+  public void sendLeases() {
+    for (WorkerLink link : linksWithUnsentLeases) {
+      link.unsentLeases.setShard(term.shard()).setTerm(term.number());
+      link.session.sink.sendDeferrableResponse(
+          WorkResponse.newBuilder().addLeases(link.unsentLeases).build(),
+          link.hasUrgentLease ? 0 : LEASE_DELAY_NANOS);
+      link.unsentLeases.clear();
+      link.hasUrgentLease = false;
+    }
+    linksWithUnsentLeases.clear();
+  }
+
+  /** Applies heartbeats and, near the limit, forgets the functions that nothing uses. */
+  public void tick(long now) {
+    links.keySet().forEach(session -> refreshWorker(session, now));
+    if (functions.size() > Limits.MAX_FUNCTION_COUNT / 2) {
+      functions.values().removeIf(FunctionState::isUnused);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.factd.core.repair.worker;
+
+import dev.factd.core.api.Session;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One worker's stream to this node. The stream's thread writes, and shard leaders read. */
+public final class WorkerSession {
+  private static final int DEFAULT_LEASE_MILLIS = 10_000;
+  private static final int MAX_LEASE_COUNT = 1 << 16;
+  private static final int UNDECLARED = -1;
+
+  public final WorkerHello hello;
+  public final Session.Sink<WorkResponse> sink;
+
+  /** The same for all workers that offer the same function versions. */
+  final long functionsHash;
+
+  private final long leaseNanos;
+  private volatile int capacity = UNDECLARED;
+  private volatile int slotCount = UNDECLARED;
+  private volatile int heldLeaseCount;
+  private volatile long lastMessageNanos;
+
+  // Leases granted up to this time expired during a silence, and no later message renews them.
+  private volatile long expiredThroughNanos;
+
+  public WorkerSession(WorkerHello hello, Session.Sink<WorkResponse> sink, long now) {
+    this.hello = hello;
+    this.sink = sink;
+    this.functionsHash =
+        hello.getFunctionsList().stream()
+            .mapToLong(
+                offer -> KeyHash.of(KeyHash.FUNCTION, offer.getFunction()) * offer.getVersion())
+            .sum();
+    this.leaseNanos = toNanos(hello.getLeaseMs(), DEFAULT_LEASE_MILLIS);
+    this.lastMessageNanos = now;
+    this.expiredThroughNanos = now - leaseNanos;
+  }
+
+  static long toNanos(int unsignedMillis, int defaultMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        unsignedMillis == 0 ? defaultMillis : Integer.toUnsignedLong(unsignedMillis));
+  }
+
+  /** Renews the stream's unexpired leases. */
+  public void recordMessage(long now) {
+    if (now - lastMessageNanos >= leaseNanos) {
+      expiredThroughNanos = now - leaseNanos;
+    }
+    lastMessageNanos = now;
+  }
+
+  /** Copies the flow control fields of {@code request}. Returns whether it sets a limit. */
+  public boolean recordLimits(WorkRequest request) {
+    heldLeaseCount = Math.max(0, request.getHeldLeaseCount());
+    if (request.hasSlotCount()) {
+      slotCount = limitCount(request.getSlotCount());
+    }
+    if (request.hasCapacityPerShard()) {
+      capacity = limitCount(request.getCapacityPerShard());
+    }
+    return request.hasSlotCount() || request.hasCapacityPerShard();
+  }
+
+  private static int limitCount(int unsignedCount) {
+    return (int) Math.min(MAX_LEASE_COUNT, Integer.toUnsignedLong(unsignedCount));
+  }
+
+  /** Returns 0 if the worker has not declared its slots. */
+  int getSlotCount() {
+    return Math.max(0, slotCount);
+  }
+
+  /** Returns the limit on the leases of one shard, beside its {@link LeaseWindow}. */
+  int getMaxLeaseCount() {
+    if (slotCount == 0) {
+      return 0;
+    }
+    return capacity == UNDECLARED && slotCount > 0 ? MAX_LEASE_COUNT : Math.max(0, capacity);
+  }
+
+  int getHeldLeaseCount() {
+    return heldLeaseCount;
+  }
+
+  public void answerRead(ReadRequest request, Outcome outcome, List<Input> inputs) {
+    ReadResponse.Builder response =
+        ReadResponse.newBuilder()
+            .setShard(request.getShard())
+            .setTerm(request.getTerm())
+            .setCounter(request.getCounter())
+            .setOutcome(outcome)
+            .addAllInputs(inputs);
+    sink.sendResponse(WorkResponse.newBuilder().addReads(response).build());
+  }
+
+  public long getLastMessageNanos() {
+    return lastMessageNanos;
+  }
+
+  public boolean isLeaseExpired(long grantedNanos, long now) {
+    // lastMessageNanos is read first, because recordMessage writes it last.
+    return (now - lastMessageNanos >= leaseNanos && now - grantedNanos >= leaseNanos)
+        || expiredThroughNanos - grantedNanos >= 0;
+  }
+}
