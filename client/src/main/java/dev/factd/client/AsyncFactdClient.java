@@ -313,8 +313,7 @@ public final class AsyncFactdClient {
    * only its node.
    */
   public CompletableFuture<List<NodeReport>> getNodeStatuses() {
-    return NodeReports.readReports(
-        cluster, isPinned, getNodeStatus().thenApply(NodeStatus::getTopology), timeoutNanos);
+    return NodeReports.readReports(cluster, isPinned, getNodeStatus(), timeoutNanos);
   }
 
   /** Reads one page of a shard's facts. */

@@ -12,6 +12,9 @@ final class Attempt<C extends Call<?>> {
   final AttemptHistory history;
   final long sentNanos;
 
+  /** The position of the last call in the {@link SendWindow}. */
+  long windowOffset;
+
   /** A later attempt has taken over the calls. This one can still answer them. */
   boolean isSuperseded;
 

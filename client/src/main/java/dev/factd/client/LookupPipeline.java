@@ -21,7 +21,9 @@ import java.util.function.Function;
  * while few sends are unanswered, and otherwise collect until the next response.
  */
 final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
-  /** See journal/sdk-calls.md for the measurements behind this count. */
+  private static final int MAX_WINDOW_SIZE = 8192;
+
+  /** Above 1, so that a single lookup that waits for a repair delays no other. */
   private static final int MAX_UNANSWERED_SEND_COUNT = 2;
 
   // The response to a waiting lookup may take minutes, so a timer also releases the next send. It
@@ -44,7 +46,7 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   private boolean isHoldTimerSet;
 
   LookupPipeline(Context context) {
-    super(context, new Policy(LookupStream.MAX_KEY_COUNT, Duration.ZERO, false));
+    super(context, new Policy(LookupStream.MAX_KEY_COUNT, MAX_WINDOW_SIZE, Duration.ZERO, false));
     Arrays.fill(sendNanos, answeredSendNanos);
   }
 
@@ -91,6 +93,11 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
       isHoldTimerSet = true;
       cluster.schedule(this::handleHoldTimer, delayNanos);
     }
+  }
+
+  @Override
+  boolean isWaiting(Batch<PendingLookup> batch) {
+    return ((LookupOptions) batch.options).waitMillis() > 0;
   }
 
   @Override

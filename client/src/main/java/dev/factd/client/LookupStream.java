@@ -69,7 +69,7 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
       latencyNanos = Math.min(latencyNanos, nowNanos - attempt.sentNanos);
       int index = (int) result.getId() & (MAX_KEY_COUNT - 1);
       if (isAnswer) {
-        pipeline.handleAnswer(attempt, index, result);
+        pipeline.handleAnswer(attempt, index, result, nowNanos);
       } else {
         FactdException error = refusals.getException(result.getErrorCode(), result.getMessage());
         pipeline.handleFailure(attempt, index, error, nowNanos);

@@ -6,6 +6,7 @@ import dev.factd.client.internal.Timers;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,19 +19,24 @@ final class NodeReports {
 
   private NodeReports() {}
 
-  /** With {@code isPinned}, the result has only the node that sent the topology. */
+  /** With {@code isPinned}, the result has only the node that sent the status. */
   static CompletableFuture<List<NodeReport>> readReports(
       Cluster cluster,
       boolean isPinned,
-      CompletableFuture<Topology> topologyFuture,
+      CompletableFuture<NodeStatus> statusFuture,
       long timeoutNanos) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
-    return topologyFuture.thenCompose(
-        topology -> {
+    return statusFuture.thenCompose(
+        status -> {
+          Topology topology = status.getTopology();
           cluster.execute(() -> cluster.acceptMembers(topology));
           // The node that answered may lag behind the others, or may not have joined yet.
           Topology known = cluster.getTopology();
           Topology newest = topology.getRevision() >= known.getRevision() ? topology : known;
+          if (newest.getNodesCount() == 0) {
+            NodeInfo info = NodeInfo.newBuilder().setId(topology.getNodeId()).build();
+            return CompletableFuture.completedFuture(List.of(new NodeReport(info, status, null)));
+          }
           long remainingNanos = Math.min(deadlineNanos - System.nanoTime(), MAX_TIMEOUT_NANOS);
           return BulkCalls.collectResults(
               newest.getNodesList().stream()

@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
 import dev.factd.protocol.ErrorCode;
@@ -45,6 +46,7 @@ final class PendingCalls<R, C extends Call<R>> {
   private final Set<Batch<C>> batches = new HashSet<>();
   private final Set<Batch<C>> unsentBatches = new LinkedHashSet<>();
   private final Map<Object, Batch<C>> openBatchesByOptions = new HashMap<>();
+  private final OverloadDetector overload = new OverloadDetector(System.nanoTime());
   private long admittedCount;
 
   /** A lower bound of {@code finishedCount}, which spares most reads of that contended field. */
@@ -80,11 +82,9 @@ final class PendingCalls<R, C extends Call<R>> {
     long nowNanos = System.nanoTime();
     boolean needsDrain;
     synchronized (this) {
-      if (!reserveCapacity()) {
-        call.completeExceptionally(
-            new RetryableException(
-                ErrorCode.ERROR_CODE_OVERLOADED,
-                "unfinished calls exceed maxPendingCount " + maxPendingCount));
+      FactdException refusal = admitCall(call, nowNanos);
+      if (refusal != null) {
+        call.completeExceptionally(refusal);
         return false;
       }
       Batch<C> batch = findOpenBatch(options, timeoutNanos, nowNanos);
@@ -103,13 +103,18 @@ final class PendingCalls<R, C extends Call<R>> {
     return hasFullBatch;
   }
 
-  /** Seals and returns the batches that are not sent yet, oldest first. */
-  synchronized List<Batch<C>> takeUnsentBatches() {
-    List<Batch<C>> taken = new ArrayList<>(unsentBatches);
-    taken.forEach(this::sealBatch);
-    isDrainQueued = false;
-    hasFullBatch = false;
-    return taken;
+  /** Seals and returns the oldest unsent batch. After null, the next call runs the drain task. */
+  synchronized @Nullable Batch<C> pollUnsentBatch() {
+    Batch<C> batch = Iterables.getFirst(unsentBatches, null);
+    if (batch == null) {
+      isDrainQueued = false;
+      hasFullBatch = false;
+    } else {
+      sealBatch(batch);
+      long nowNanos = System.nanoTime();
+      overload.recordDequeue(nowNanos - batch.startNanos, nowNanos);
+    }
+    return batch;
   }
 
   /** Returns false if the call was already finished. */
@@ -138,21 +143,35 @@ final class PendingCalls<R, C extends Call<R>> {
   void failAll(FactdException error) {
     List<Batch<C>> failedBatches;
     synchronized (this) {
-      takeUnsentBatches();
       failedBatches = new ArrayList<>(batches);
+      failedBatches.forEach(this::sealBatch);
+      isDrainQueued = false;
     }
     for (Batch<C> batch : failedBatches) {
       batch.getUnfinishedCalls().forEach(call -> failCall(batch, call, error));
     }
   }
 
-  private boolean reserveCapacity() {
+  /** Returns why the call is refused, or null after counting it. */
+  private @Nullable FactdException admitCall(C call, long nowNanos) {
+    if (call.isSheddable
+        && overload.isOverloaded(nowNanos)
+        && !unsentBatches.isEmpty()
+        && OverloadDetector.exceedsTarget(nowNanos - unsentBatches.iterator().next().startNanos)) {
+      return new RetryableException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "this client has been making calls faster than the cluster answers them for over 1 s");
+    }
     if (admittedCount - knownFinishedCount >= maxPendingCount) {
       knownFinishedCount = finishedCount.get();
+      if (admittedCount - knownFinishedCount >= maxPendingCount) {
+        return new RetryableException(
+            ErrorCode.ERROR_CODE_OVERLOADED,
+            "unfinished calls exceed maxPendingCount " + maxPendingCount);
+      }
     }
-    boolean hasCapacity = admittedCount - knownFinishedCount < maxPendingCount;
-    admittedCount += hasCapacity ? 1 : 0;
-    return hasCapacity;
+    admittedCount++;
+    return null;
   }
 
   private Batch<C> findOpenBatch(Object options, long timeoutNanos, long nowNanos) {

@@ -33,7 +33,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
    * @param hedgeDelay how long a node must be unresponsive before its calls also go to another
    * @param isChange an unanswered attempt makes the outcome of its calls unknown
    */
-  record Policy(int maxBatchSize, Duration hedgeDelay, boolean isChange) {}
+  record Policy(int maxBatchSize, int maxWindowSize, Duration hedgeDelay, boolean isChange) {}
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(2);
   private static final long REFUSAL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -46,7 +46,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   private final Policy policy;
   private final RetryBudget budget;
   private final RetryQueue<C> retries;
+  private final SendWindow window;
   private final PeriodicTask tickTask;
+  private boolean isWaitingForWindow;
 
   /** The attempts that are neither answered nor superseded, oldest first. */
   private final Map<NodeConnection, Set<Attempt<C>>> attemptsByNode = new HashMap<>();
@@ -56,6 +58,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     cluster = context.cluster();
     budget = context.budget();
     retries = new RetryQueue<>(budget, System.nanoTime());
+    window = new SendWindow(policy.maxWindowSize());
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
     pendingCalls =
         new PendingCalls<>(
@@ -91,6 +94,11 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     return false;
   }
 
+  /** Returns whether the calls wait on the node by design, and so take no room in the window. */
+  boolean isWaiting(Batch<C> batch) {
+    return false;
+  }
+
   /** Runs when calls were submitted. An override may delay {@link #sendSubmissions}. */
   void handleSubmissions() {
     sendSubmissions();
@@ -108,9 +116,6 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       pendingCalls.failAll(FactdException.fromStatus(rejection));
     }
     sendSubmissions();
-    if (!retries.isEmpty()) {
-      tickTask.start();
-    }
   }
 
   @Override
@@ -122,8 +127,13 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (cluster.isClosed()) {
       onClose();
     } else if (canSend()) {
-      for (Batch<C> batch : pendingCalls.takeUnsentBatches()) {
+      Batch<C> batch;
+      while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
         sendCalls(batch, acceptCalls(batch, batch.getUnfinishedCalls()), AttemptHistory.EMPTY);
+      }
+      isWaitingForWindow = !window.isOpen();
+      if (needsTick()) {
+        tickTask.start();
       }
     }
   }
@@ -148,6 +158,8 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       callsByNode.forEach(
           (node, nodeCalls) -> {
             Attempt<C> attempt = new Attempt<>(batch, nodeCalls, node, history, nowNanos);
+            attempt.windowOffset =
+                window.recordSend(isWaiting(batch) ? 0 : nodeCalls.size(), nowNanos);
             batch.attempts.add(attempt);
             getAttempts(node).add(attempt);
             node.getHealth().recordRequest(nowNanos);
@@ -158,7 +170,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   }
 
   /** Completes the call at {@code index}, unless another attempt or the deadline came first. */
-  final void handleAnswer(Attempt<C> attempt, int index, R result) {
+  final void handleAnswer(Attempt<C> attempt, int index, R result, long nowNanos) {
+    window.recordAnswer(attempt.windowOffset, nowNanos);
+    resumeSending();
     C call = takeCall(attempt, index);
     if (call != null && pendingCalls.completeCall(attempt.batch, call, result)) {
       budget.recordAnswer(attempt.history.attemptCount() > 0);
@@ -175,6 +189,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     }
     attempt.hasFailed = true;
     if (error instanceof PermanentException) {
+      window.recordAnswer(attempt.windowOffset, nowNanos);
       pendingCalls.failCall(attempt.batch, call, error);
       return;
     }
@@ -186,6 +201,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       return;
     }
     boolean isOverload = error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED;
+    if (isOverload && !isWaiting(attempt.batch)) {
+      window.recordOverload();
+    }
     if (isOverload && retries.recordOverload(attempt.batch, nowNanos) && call.isSheddable) {
       pendingCalls.failCall(attempt.batch, call, error);
       return;
@@ -252,7 +270,20 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     attemptsByNode.values().removeIf(Set::isEmpty);
     List.copyOf(attemptsByNode.keySet()).forEach(node -> checkNode(node, nowNanos));
     retries.sendRetries(nowNanos, this::sendCalls);
-    return !attemptsByNode.isEmpty() || !retries.isEmpty();
+    window.reopenIfStalled(nowNanos);
+    resumeSending();
+    return needsTick();
+  }
+
+  private boolean needsTick() {
+    return isWaitingForWindow || !attemptsByNode.isEmpty() || !retries.isEmpty();
+  }
+
+  private void resumeSending() {
+    if (isWaitingForWindow && window.isOpen()) {
+      isWaitingForWindow = false;
+      cluster.execute(this::sendSubmissions);
+    }
   }
 
   /** Hedges the stalled attempts of a node. They stay outstanding, and the first answer wins. */

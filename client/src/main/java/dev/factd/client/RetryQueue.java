@@ -1,5 +1,7 @@
 package dev.factd.client;
 
+import static dev.factd.client.OverloadDetector.MAX_BURST_NANOS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,12 +47,6 @@ final class RetryQueue<C extends Call<?>> {
   /** One call in this time needs no token, so other queues cannot starve this one. */
   private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A shorter overload is treated as a burst, whose calls all wait for their retries. */
-  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** An overload has ended when a node has refused no call for this time. */
-  private static final long OVERLOAD_END_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** No call is shed while at most this many wait without a token. */
   private static final int MAX_UNFUNDED_CALL_COUNT = 64;
 
@@ -66,7 +62,7 @@ final class RetryQueue<C extends Call<?>> {
   RetryQueue(RetryBudget budget, long nowNanos) {
     this.budget = budget;
     sendNanos = nowNanos;
-    overloadRefusalNanos = nowNanos - OVERLOAD_END_NANOS;
+    overloadRefusalNanos = nowNanos - MAX_BURST_NANOS;
   }
 
   boolean isEmpty() {
@@ -78,7 +74,7 @@ final class RetryQueue<C extends Call<?>> {
    * load: it was submitted during a lasting overload, and the budget does not cover its retry.
    */
   boolean recordOverload(Batch<C> batch, long nowNanos) {
-    if (nowNanos - overloadRefusalNanos >= OVERLOAD_END_NANOS) {
+    if (nowNanos - overloadRefusalNanos >= MAX_BURST_NANOS) {
       overloadStartNanos = nowNanos;
     }
     overloadRefusalNanos = nowNanos;

@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends idempotent unary calls. Any thread may submit one. */
 final class UnaryCalls {
+  private static final int MAX_WINDOW_SIZE = 256;
   private static final Pipeline.Policy READ_POLICY =
-      new Pipeline.Policy(1, Duration.ofMillis(50), false);
+      new Pipeline.Policy(1, MAX_WINDOW_SIZE, Duration.ofMillis(50), false);
 
   /** A bulk definition stalls a node briefly and is expensive to repeat, so it is hedged late. */
   private static final Pipeline.Policy CHANGE_POLICY =
-      new Pipeline.Policy(1, Duration.ofSeconds(1), true);
+      new Pipeline.Policy(1, MAX_WINDOW_SIZE, Duration.ofSeconds(1), true);
 
   /** Makes one attempt. The callback's response is null if the attempt failed. */
   private interface Sender {
@@ -61,7 +62,7 @@ final class UnaryCalls {
           attempt,
           (response, status) -> {
             if (response != null) {
-              handleAnswer(attempt, 0, response);
+              handleAnswer(attempt, 0, response, System.nanoTime());
             } else {
               handleFailure(attempt, 0, FactdException.fromStatus(status), System.nanoTime());
             }

@@ -29,6 +29,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private static final Duration SLOW_WRITE_TIME = Duration.ofMillis(100);
 
   private static final int MAX_BATCH_SIZE = 1024;
+  private static final int MAX_WINDOW_SIZE = 4096;
   private static final long MAX_PENDING_BYTES = 256L << 20;
 
   /** Reserved for the WriteId. */
@@ -51,7 +52,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private long leaderChangeNanos = System.nanoTime();
 
   WritePipeline(Context context) {
-    super(context, new Policy(MAX_BATCH_SIZE, SLOW_WRITE_TIME, true));
+    super(context, new Policy(MAX_BATCH_SIZE, MAX_WINDOW_SIZE, SLOW_WRITE_TIME, true));
   }
 
   /** Any thread may call it. */

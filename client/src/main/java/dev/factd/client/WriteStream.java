@@ -70,7 +70,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
-        pipeline.handleAnswer(sent.attempt(), sent.index(), response);
+        pipeline.handleAnswer(sent.attempt(), sent.index(), response, nowNanos);
       } else {
         pipeline.handleFailure(
             sent.attempt(), sent.index(), resolveFailure(sent, response), nowNanos);

@@ -69,14 +69,14 @@ public final class ConnectionOptions {
    */
   private void waitForFirstNode(FactdClient client, Duration totalTimeout) {
     try {
-      client.withTimeout(Comparators.min(totalTimeout, CONNECT_WARNING_DELAY)).getTopology();
+      client.withTimeout(Comparators.min(totalTimeout, CONNECT_WARNING_DELAY)).getNodeStatus();
     } catch (RetryableException e) {
       Duration remaining = totalTimeout.minus(CONNECT_WARNING_DELAY);
       if (remaining.toMillis() <= 0) {
         throw e;
       }
       command.commandLine().getErr().println("Still connecting: " + e.getMessage());
-      client.withTimeout(remaining).getTopology();
+      client.withTimeout(remaining).getNodeStatus();
     }
   }
 

@@ -1,0 +1,50 @@
+package dev.factd.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells a lasting overload from a burst, by the delay of the queue of unsent calls. Not
+ * thread-safe.
+ *
+ * <p>Only a caller that does not wait for answers can make that delay grow without bound. So an
+ * overload starts at a long delay, and from then on the queue is kept short. Time in which the
+ * cluster answers nothing does not count: calls wait for the end of an outage.
+ */
+final class OverloadDetector {
+  /** The delay that starts an overload, and the time without a standing queue that ends it. */
+  static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private long dequeueNanos;
+  private long overloadEndNanos;
+
+  /** How long the queue has been moving with a delay above the target. */
+  private long congestedNanos;
+
+  OverloadDetector(long nowNanos) {
+    dequeueNanos = nowNanos;
+    overloadEndNanos = nowNanos;
+  }
+
+  void recordDequeue(long delayNanos, long nowNanos) {
+    long gapNanos = nowNanos - dequeueNanos;
+    dequeueNanos = nowNanos;
+    if (!exceedsTarget(delayNanos)) {
+      congestedNanos = 0;
+      return;
+    }
+    congestedNanos += gapNanos < SendWindow.STALL_NANOS ? gapNanos : 0;
+    if (isOverloaded(nowNanos) || Math.min(delayNanos, congestedNanos) > MAX_BURST_NANOS) {
+      overloadEndNanos = nowNanos + MAX_BURST_NANOS;
+    }
+  }
+
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overloadEndNanos < 0;
+  }
+
+  static boolean exceedsTarget(long delayNanos) {
+    return delayNanos > TARGET_DELAY_NANOS;
+  }
+}

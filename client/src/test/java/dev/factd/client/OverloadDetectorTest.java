@@ -1,0 +1,38 @@
+package dev.factd.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OverloadDetectorTest {
+  private final OverloadDetector detector = new OverloadDetector(0);
+  private long nowNanos;
+
+  /** Returns whether there is an overload at the end. */
+  private boolean runQueue(int durationMillis, int dequeueIntervalMillis, int delayMillis) {
+    for (int millis = 0; millis < durationMillis; millis += dequeueIntervalMillis) {
+      nowNanos += MILLISECONDS.toNanos(dequeueIntervalMillis);
+      detector.recordDequeue(MILLISECONDS.toNanos(delayMillis), nowNanos);
+    }
+    return detector.isOverloaded(nowNanos);
+  }
+
+  @Test
+  void steadyQueueOfAClosedLoopIsNoOverload() {
+    assertThat(runQueue(60_000, 5, 900)).isFalse();
+  }
+
+  @Test
+  void outageAndItsBacklogAreNoOverload() {
+    assertThat(runQueue(10_000, 100, 5_000)).isFalse();
+    assertThat(runQueue(900, 5, 5_000)).isFalse();
+  }
+
+  @Test
+  void overloadLastsUntilTheQueueStaysShort() {
+    assertThat(runQueue(1_100, 5, 1_100)).isTrue();
+    assertThat(runQueue(10_000, 5, 30)).isTrue();
+    assertThat(runQueue(1_000, 5, 1)).isFalse();
+  }
+}
