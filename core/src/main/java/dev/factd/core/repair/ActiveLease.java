@@ -17,6 +17,7 @@ final class ActiveLease {
   final Task task;
   final Offer offer;
   final long grantedNanos;
+  final boolean isCrashSuspect;
 
   /** Reads append to its inputs. */
   final Computation computation;
@@ -33,6 +34,7 @@ final class ActiveLease {
   ActiveLease(long counter, Task task, Offer offer, long grantedNanos, Computation computation) {
     this.counter = counter;
     this.task = task;
+    this.isCrashSuspect = task.isCrashSuspect();
     this.offer = offer;
     this.grantedNanos = grantedNanos;
     this.computation = computation;

@@ -4,6 +4,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
@@ -36,6 +37,7 @@ final class LeaseTable {
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final WorkerPool workers;
+  private final CrashBackoff crashBackoff;
   private final Long2ObjectLinkedOpenHashMap<ActiveLease> leases =
       new Long2ObjectLinkedOpenHashMap<>();
   // Why recent leases ended without a commit, so that a late result is told the cause.
@@ -44,10 +46,11 @@ final class LeaseTable {
   private long lastCounter;
   private long checkedNanos;
 
-  LeaseTable(LeaderTerm term, TaskTable tasks, WorkerPool workers) {
+  LeaseTable(LeaderTerm term, TaskTable tasks, WorkerPool workers, CrashBackoff crashBackoff) {
     this.term = term;
     this.tasks = tasks;
     this.workers = workers;
+    this.crashBackoff = crashBackoff;
     this.checkedNanos = term.loop().getNanoTime();
   }
 
@@ -76,6 +79,11 @@ final class LeaseTable {
   /** Returns why a lease ended without a commit, if that is still known. */
   @Nullable Outcome findEndCause(long tokenTerm, long counter) {
     return tokenTerm == term.number() ? endedLeases.get(counter) : null;
+  }
+
+  /** Returns false if the task may crash its worker, and another such run was too recent. */
+  boolean tryAdmit(Task task, long now) {
+    return !task.isCrashSuspect() || crashBackoff.tryStartRun(task.function.getName(), now);
   }
 
   void grant(Task task, FactRecord record, Computation computation, Offer offer, long now) {
@@ -123,6 +131,13 @@ final class LeaseTable {
 
   /** Consumes a lease. The caller decides the task's next state. */
   void end(ActiveLease lease, @Nullable Outcome cause) {
+    if (lease.isCrashSuspect) {
+      crashBackoff.resetDelay(lease.task.function.getName());
+    }
+    remove(lease, cause);
+  }
+
+  private void remove(ActiveLease lease, @Nullable Outcome cause) {
     leases.remove(lease.counter);
     workers.removeLease(lease.offer, lease.slots);
     lease.addAttachedBytes(-lease.attachedBytes);
@@ -202,7 +217,7 @@ final class LeaseTable {
    */
   private void revoke(ActiveLease lease, Outcome cause) {
     Task task = lease.task;
-    end(lease, cause);
+    remove(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
     attempt.count++;
     if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {

@@ -5,7 +5,6 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
-import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.protocol.LeaderStatus;
@@ -34,7 +33,7 @@ final class ResultValidator {
   private final LeaseTable leases;
   private final WorkerPool workers;
   private final CommitWriter commits;
-  private final CrashBackoff crashBackoff;
+
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
 
   ResultValidator(
@@ -42,14 +41,12 @@ final class ResultValidator {
       TaskTable tasks,
       LeaseTable leases,
       WorkerPool workers,
-      CommitWriter commits,
-      CrashBackoff crashBackoff) {
+      CommitWriter commits) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
     this.workers = workers;
     this.commits = commits;
-    this.crashBackoff = crashBackoff;
   }
 
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
@@ -161,12 +158,12 @@ final class ResultValidator {
     Computation computation = lease.computation.withoutInputs(result.getUnreadIndexesList());
     switch (result.getKind()) {
       case RESULT_KIND_COMMIT -> {
-        recordReturn(lease.task, result);
+        lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
         recordSuccess(lease, now);
         return commitResult(lease, computation, result);
       }
       case RESULT_KIND_FAIL -> {
-        recordReturn(lease.task, result);
+        lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
         String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
         leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
@@ -174,13 +171,6 @@ final class ResultValidator {
       case RESULT_KIND_RENEW, UNRECOGNIZED -> {}
     }
     return Outcome.OUTCOME_ACCEPTED;
-  }
-
-  private void recordReturn(Task task, Result result) {
-    if (task.isCrashSuspect()) {
-      crashBackoff.resetDelay(task.function.getName());
-    }
-    task.function.recordComputeTime(toNanos(result.getComputeMicros()));
   }
 
   private static void recordSuccess(ActiveLease lease, long now) {

@@ -64,7 +64,7 @@ public final class ShardRepairs {
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
     tasks = new TaskTable(term, causes, queue, workers, index, callbacks);
-    leases = new LeaseTable(term, tasks, workers);
+    leases = new LeaseTable(term, tasks, workers, crashBackoff);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index);
@@ -74,20 +74,10 @@ public final class ShardRepairs {
     cycles = new CycleDetector(term, host, tasks, waits);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index);
-    results = new ResultValidator(term, tasks, leases, workers, commits, crashBackoff);
+    results = new ResultValidator(term, tasks, leases, workers, commits);
     starter =
         new TaskStarter(
-            term,
-            queue,
-            tasks,
-            definitions,
-            resolver,
-            waits,
-            cycles,
-            workers,
-            leases,
-            commits,
-            crashBackoff);
+            term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
     scheduler = new Scheduler(term, host, queue, workers, starter);
     sweeper =
         new Sweeper(term, host.getSweepIntervalMillis(), finder, definitions, tasks, leases, index);

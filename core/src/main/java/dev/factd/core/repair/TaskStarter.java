@@ -9,7 +9,6 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.ResolvedInput;
-import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
@@ -26,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskStarter {
   private static final int LOAD_BATCH_SIZE = 16;
+  // About 300 ms.
+  private static final int SUSPECT_BACKOFF_COUNT = 5;
 
   /** Charged for a task that needs no slot, so that a flow of such tasks also takes turns. */
   private static final long LEADER_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
@@ -40,7 +41,7 @@ final class TaskStarter {
   private final WorkerPool workers;
   private final LeaseTable leases;
   private final CommitWriter commits;
-  private final CrashBackoff crashBackoff;
+
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
   private long cutoffCount;
 
@@ -54,8 +55,7 @@ final class TaskStarter {
       CycleDetector cycles,
       WorkerPool workers,
       LeaseTable leases,
-      CommitWriter commits,
-      CrashBackoff crashBackoff) {
+      CommitWriter commits) {
     this.term = term;
     this.queue = queue;
     this.tasks = tasks;
@@ -66,7 +66,6 @@ final class TaskStarter {
     this.workers = workers;
     this.leases = leases;
     this.commits = commits;
-    this.crashBackoff = crashBackoff;
   }
 
   long getCutoffCount() {
@@ -107,9 +106,9 @@ final class TaskStarter {
     } else if (offer == null) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.waitForWorker(task);
-    } else if (task.isCrashSuspect() && !crashBackoff.tryStartRun(function.getName(), now)) {
+    } else if (!leases.tryAdmit(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
-      tasks.backOff(task, 5);
+      tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
     } else {
       queue.recordStart(function.getMeanComputeNanos());
       boolean hasFailedThere = task.attempt != null && offer.equals(task.attempt.failedOffer);

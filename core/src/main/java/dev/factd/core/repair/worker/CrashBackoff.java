@@ -31,7 +31,7 @@ public final class CrashBackoff {
     return true;
   }
 
-  /** The run of a suspect has returned, so the next one need not wait. */
+  /** The run of a suspect has ended without a crash, so the next one need not wait. */
   public synchronized void resetDelay(String function) {
     delaysByFunction.remove(function);
   }
