@@ -22,6 +22,10 @@
       <artifactId>grpc-netty</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.factd</groupId>
       <artifactId>factd-transport</artifactId>
     </dependency>

@@ -1,8 +1,5 @@
 package dev.factd.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 
 /**
@@ -36,10 +33,8 @@ final class EventStream {
   private synchronized void writeText(String text) throws IOException {
     if (!isStarted) {
       isStarted = true;
-      exchange.getResponseHeaders().set("Content-Type", "text/event-stream; charset=utf-8");
-      exchange.sendResponseHeaders(200, 0);
+      exchange.startStream("text/event-stream; charset=utf-8");
     }
-    exchange.getResponseBody().write(text.getBytes(UTF_8));
-    exchange.getResponseBody().flush();
+    exchange.sendChunk(text);
   }
 }

@@ -1,19 +1,15 @@
 package dev.factd.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.Authorizer;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 
 /** An authorized request and its response. The request's thread owns it. */
@@ -43,34 +39,40 @@ final class HttpCall implements AutoCloseable {
     this.grant = grant;
     this.bodyBudget = bodyBudget;
     checkHeaders(exchange);
-    key =
-        UrlDecoder.decodePath(
-            exchange.getRequestURI().getRawPath().substring(route.path().length()));
-    parameters =
-        UrlDecoder.decodeQuery(
-            Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""),
-            route.parameterNames());
+    key = UrlDecoder.decodePath(exchange.getRawPath().substring(route.path().length()));
+    parameters = UrlDecoder.decodeQuery(exchange.getRawQuery(), route.parameterNames());
   }
 
-  /** Ignoring these headers would overwrite a record unconditionally, or store compressed bytes. */
+  /**
+   * Ignoring these headers would overwrite a record unconditionally, or store partial or compressed
+   * bytes.
+   */
   private static void checkHeaders(HttpExchange exchange) {
-    if (exchange.getRequestMethod().equals("GET")) {
+    if (exchange.getMethod().equals("GET")) {
       return;
     }
-    Headers headers = exchange.getRequestHeaders();
+    HttpHeaders headers = exchange.getRequestHeaders();
     for (String name : List.of("If-Match", "If-None-Match", "If-Unmodified-Since")) {
-      if (headers.containsKey(name)) {
+      if (headers.contains(name)) {
         throw HttpException.createInvalidArgument(
             "the header '%s' is not supported; use the query parameter 'version', or body.conditions of /v1/write"
                 .formatted(name));
       }
     }
-    String encoding = headers.getFirst("Content-Encoding");
-    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-      throw new HttpException(
-          415,
-          "INVALID_ARGUMENT",
-          "the header 'Content-Encoding: %s' is not supported".formatted(encoding));
+    if (headers.contains("Content-Range")) {
+      throw HttpException.createInvalidArgument(
+          "the header 'Content-Range' is not supported; send the whole body");
+    }
+    checkEncoding(headers, "Content-Encoding", "identity");
+    checkEncoding(headers, "Transfer-Encoding", "chunked");
+  }
+
+  private static void checkEncoding(HttpHeaders headers, String name, String supportedValue) {
+    for (String value : headers.getAll(name)) {
+      if (!value.equalsIgnoreCase(supportedValue)) {
+        throw new HttpException(
+            415, "INVALID_ARGUMENT", "the header '" + name + ": " + value + "' is not supported");
+      }
     }
   }
 
@@ -104,7 +106,7 @@ final class HttpCall implements AutoCloseable {
 
   /** Requires the JSON content type, which an HTML form cannot send. */
   <B extends Message.Builder> B mergeBody(B builder) throws IOException {
-    String type = exchange.getRequestHeaders().getFirst("Content-Type");
+    String type = exchange.getRequestHeaders().get("Content-Type");
     if (type == null || !type.matches("(?i)" + JSON_TYPE + "\\s*(;.*)?")) {
       throw new HttpException(
           415, "INVALID_ARGUMENT", "the header 'Content-Type: " + JSON_TYPE + "' is required");
@@ -114,7 +116,13 @@ final class HttpCall implements AutoCloseable {
 
   byte[] readBody(int maxByteCount) throws IOException {
     // The server has validated the header. A chunked body has none.
-    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    String declaredLength = exchange.getRequestHeaders().get("Content-Length");
+    if (declaredLength == null && !exchange.getRequestHeaders().contains("Transfer-Encoding")) {
+      throw new HttpException(
+          411,
+          "INVALID_ARGUMENT",
+          "the request has no body; send 'Content-Length: 0' for an empty one");
+    }
     int expectedByteCount =
         declaredLength == null
             ? maxByteCount
@@ -124,12 +132,7 @@ final class HttpCall implements AutoCloseable {
           ErrorCode.ERROR_CODE_OVERLOADED, "too many large HTTP requests are in progress");
     }
     reservedByteCount += expectedByteCount;
-    byte[] body = exchange.getRequestBody().readNBytes(maxByteCount + 1);
-    if (body.length > maxByteCount) {
-      throw new HttpException(
-          413, "INVALID_ARGUMENT", "the body exceeds " + maxByteCount + " bytes");
-    }
-    return body;
+    return exchange.readBody(maxByteCount);
   }
 
   void sendJson(int statusCode, Object value) throws IOException {
@@ -138,23 +141,11 @@ final class HttpCall implements AutoCloseable {
     if (statusCode != 409) {
       responseReservation.addBytes(text.length());
     }
-    sendText(exchange, statusCode, JSON_TYPE, text);
+    exchange.sendText(statusCode, JSON_TYPE, text);
   }
 
   static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
-    sendText(exchange, statusCode, JSON_TYPE, ProtoJson.format(value) + "\n");
-  }
-
-  static void sendText(HttpExchange exchange, int statusCode, String contentType, String text)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(statusCode, -1);
-      return;
-    }
-    byte[] body = text.getBytes(UTF_8);
-    exchange.sendResponseHeaders(statusCode, body.length);
-    exchange.getResponseBody().write(body);
+    exchange.sendText(statusCode, JSON_TYPE, ProtoJson.format(value) + "\n");
   }
 
   @Override

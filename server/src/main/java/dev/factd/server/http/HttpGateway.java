@@ -2,36 +2,45 @@ package dev.factd.server.http;
 
 import static java.util.stream.Collectors.joining;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
-/** The HTTP port. Each request is checked, routed and answered on its own virtual thread. */
+/**
+ * The HTTP port. Netty parses requests, and one virtual thread for each connection checks, routes
+ * and answers them.
+ */
 public final class HttpGateway {
   private static final int BACKLOG = 1024;
 
-  static {
-    // The JDK's server takes these only as system properties.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "60");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
-    System.setProperty("jdk.httpserver.maxConnections", "2048");
-    // A refused request's body is discarded, or the client would see a reset and not the error.
-    System.setProperty("sun.net.httpserver.drainAmount", "" + 2 * HttpCall.MAX_BODY_BYTES);
-  }
+  private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final int MAX_HEAD_BYTES = 32 << 10;
+  private static final int IO_THREAD_COUNT = 2;
 
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final HttpConfig config;
   private final List<Route> routes;
   private final ResponseBudget responseBudget = new ResponseBudget();
@@ -51,39 +60,78 @@ public final class HttpGateway {
   /** Listens until the process ends. */
   public void start() throws IOException, GeneralSecurityException {
     NodeCredentials credentials = config.credentials();
-    HttpServer server;
-    if (credentials == null) {
-      server = HttpServer.create();
-    } else {
-      HttpsServer httpsServer = HttpsServer.create();
-      httpsServer.setHttpsConfigurator(new HttpsConfigurator(credentials.createHttpContext()));
-      server = httpsServer;
-    }
-    try {
-      server.bind(config.bindAddress(), BACKLOG);
-    } catch (IOException e) {
+    SSLContext tlsContext = credentials == null ? null : credentials.createHttpContext();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(
+                new MultiThreadIoEventLoopGroup(
+                    IO_THREAD_COUNT,
+                    new DefaultThreadFactory("http", true),
+                    NioIoHandler.newFactory()))
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, tlsContext);
+                  }
+                })
+            .bind(config.bindAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen for HTTP on " + config.bindAddress() + ": " + e.getMessage(), e);
+          "cannot listen for HTTP on " + config.bindAddress() + ": " + binding.cause().getMessage(),
+          binding.cause());
     }
-    server.setExecutor(Thread::startVirtualThread);
-    server.createContext("/", this::handleExchange);
-    server.start();
+  }
+
+  private void acceptConnection(Channel channel, @Nullable SSLContext tlsContext) {
+    if (!connectionPermits.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    if (tlsContext != null) {
+      SSLEngine engine = tlsContext.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES);
+    HttpConnection connection = new HttpConnection(channel);
+    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    Thread.startVirtualThread(() -> serveConnection(connection));
+  }
+
+  private void serveConnection(HttpConnection connection) {
+    try {
+      HttpExchange exchange;
+      do {
+        exchange = new HttpExchange(connection);
+        handleExchange(exchange);
+      } while (exchange.finishResponse());
+    } catch (IOException | HttpException _) {
+      // The client has disconnected or timed out, or a discarded body is malformed.
+    } finally {
+      connection.close();
+      connectionPermits.release();
+    }
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.getResponseHeaders().set("Cross-Origin-Resource-Policy", "same-origin");
-      try {
-        dispatchRequest(exchange);
-      } catch (AccessDeniedException | RuntimeException e) {
-        HttpException error = HttpException.fromFailure(e);
-        if (error.getStatusCode() == 401) {
-          exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-        }
-        HttpCall.sendJson(exchange, error.getStatusCode(), error.toObject());
+    try {
+      exchange.readHead();
+      dispatchRequest(exchange);
+    } catch (AccessDeniedException | RuntimeException e) {
+      HttpException error = HttpException.fromFailure(e);
+      if (error.getStatusCode() == 401) {
+        exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       }
+      HttpCall.sendJson(exchange, error.getStatusCode(), error.toObject());
     }
   }
 
@@ -99,7 +147,7 @@ public final class HttpGateway {
             ? () -> {}
             : credentials
                 .getAuthorizer()
-                .authorize(exchange.getRequestHeaders().getFirst("Authorization"), route.role());
+                .authorize(exchange.getRequestHeaders().get("Authorization"), route.role());
     try (HttpCall call =
         new HttpCall(exchange, route, grant, bodyBudget, responseBudget.createReservation())) {
       route.handler().handleCall(call);
@@ -107,7 +155,7 @@ public final class HttpGateway {
   }
 
   private Route findRoute(HttpExchange exchange) {
-    String path = exchange.getRequestURI().getRawPath();
+    String path = exchange.getRawPath();
     List<Route> candidates = routes.stream().filter(route -> route.matchesPath(path)).toList();
     if (candidates.isEmpty()) {
       throw new HttpException(
@@ -115,7 +163,7 @@ public final class HttpGateway {
           "unknown path; expected one of " + routes.stream().map(Route::path).distinct().toList());
     }
     for (Route route : candidates) {
-      if (route.method().equals(exchange.getRequestMethod())) {
+      if (route.method().equals(exchange.getMethod())) {
         return route;
       }
     }

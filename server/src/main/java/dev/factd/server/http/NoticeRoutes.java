@@ -129,7 +129,7 @@ final class NoticeRoutes {
     if (credentials == null) {
       return options;
     }
-    String authorization = call.getExchange().getRequestHeaders().getFirst("Authorization");
+    String authorization = call.getExchange().getRequestHeaders().get("Authorization");
     return options
         .withCaFile(credentials.getCaFile())
         .withToken(Authorizer.parseToken(authorization));

@@ -1,0 +1,163 @@
+package dev.factd.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a connection, and its response. The connection's thread owns it. */
+final class HttpExchange {
+  private static final long HEAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long BODY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int MAX_DISCARDED_BYTES = 32 << 20;
+
+  // The origin form or the absolute form of a request target. The groups are the path and the
+  // query.
+  private static final Pattern TARGET = Pattern.compile("(?i:https?://[^/]*)?(/[^?#]*)\\??([^#]*)");
+
+  private final HttpConnection connection;
+  private final HttpHeaders responseHeaders =
+      new DefaultHttpHeaders()
+          .set("Cache-Control", "no-store")
+          .set("X-Content-Type-Options", "nosniff")
+          .set("Cross-Origin-Resource-Policy", "same-origin");
+  private @Nullable HttpRequest request;
+  private String rawPath = "";
+  private String rawQuery = "";
+  private long bodyDeadlineNanos;
+  private boolean isContinueExpected;
+  private boolean hasUnreadBody;
+  private boolean isKeepAlive;
+  private boolean isStreaming;
+
+  HttpExchange(HttpConnection connection) {
+    this.connection = connection;
+  }
+
+  /** Waits for the request line and headers. Throws {@link HttpException} if they are malformed. */
+  void readHead() throws IOException {
+    request = connection.readHead(System.nanoTime() + HEAD_TIMEOUT_NANOS);
+    bodyDeadlineNanos = System.nanoTime() + BODY_TIMEOUT_NANOS;
+    isContinueExpected = HttpUtil.is100ContinueExpected(request);
+    isKeepAlive = HttpUtil.isKeepAlive(request) && request.protocolVersion().isKeepAliveDefault();
+    hasUnreadBody = true;
+    Matcher target = TARGET.matcher(request.uri());
+    if (!target.matches()) {
+      throw HttpException.createInvalidArgument("the URL must have a path, and no fragment");
+    }
+    rawPath = target.group(1);
+    rawQuery = target.group(2);
+  }
+
+  String getMethod() {
+    return Objects.requireNonNull(request).method().name();
+  }
+
+  String getRawPath() {
+    return rawPath;
+  }
+
+  String getRawQuery() {
+    return rawQuery;
+  }
+
+  HttpHeaders getRequestHeaders() {
+    return Objects.requireNonNull(request).headers();
+  }
+
+  HttpHeaders getResponseHeaders() {
+    return responseHeaders;
+  }
+
+  /** Returns the complete body, or throws. */
+  byte[] readBody(int maxByteCount) throws IOException {
+    if (isContinueExpected) {
+      isContinueExpected = false;
+      connection.writeMessage(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    while (hasUnreadBody) {
+      readBodyPart().writeTo(body);
+      if (body.size() > maxByteCount) {
+        throw new HttpException(
+            413, "INVALID_ARGUMENT", "the body exceeds " + maxByteCount + " bytes");
+      }
+    }
+    return body.toByteArray();
+  }
+
+  private ByteString readBodyPart() throws IOException {
+    try {
+      HttpConnection.BodyPart part = connection.readBodyPart(bodyDeadlineNanos);
+      hasUnreadBody = !part.isLast();
+      return part.bytes();
+    } catch (HttpException e) {
+      hasUnreadBody = false;
+      isKeepAlive = false;
+      throw e;
+    }
+  }
+
+  void sendText(int statusCode, String contentType, String text) throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    responseHeaders.set("Content-Length", body.length);
+    sendHead(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(statusCode),
+            Unpooled.wrappedBuffer(body)),
+        contentType);
+  }
+
+  /** Starts a successful response of unknown length, whose body {@link #sendChunk} sends. */
+  void startStream(String contentType) throws IOException {
+    isStreaming = true;
+    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    HttpUtil.setTransferEncodingChunked(response, isKeepAlive);
+    sendHead(response, contentType);
+  }
+
+  void sendChunk(String text) throws IOException {
+    connection.writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8))));
+  }
+
+  private void sendHead(HttpResponse response, String contentType) throws IOException {
+    // A client that got no 100 Continue may or may not send its body.
+    isKeepAlive &= !isContinueExpected;
+    response.headers().add(responseHeaders).set("Content-Type", contentType);
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+    connection.writeMessage(response);
+  }
+
+  /** Completes the response, and returns whether the connection can carry another request. */
+  boolean finishResponse() throws IOException {
+    if (isStreaming) {
+      connection.writeMessage(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+    // A refused request's body is discarded, or the client would see a reset and not the error.
+    for (int byteCount = 0;
+        hasUnreadBody && !isContinueExpected && byteCount < MAX_DISCARDED_BYTES; ) {
+      byteCount += readBodyPart().size();
+    }
+    return isKeepAlive && !hasUnreadBody;
+  }
+}

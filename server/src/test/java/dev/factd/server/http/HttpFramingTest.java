@@ -1,0 +1,118 @@
+package dev.factd.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.factd.core.api.NodeApi;
+import dev.factd.launcher.PortReservation;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a request that arrives whole reaches the node. */
+@Timeout(120)
+final class HttpFramingTest {
+  private static final String PUT = "PUT /v1/evidence/rate HTTP/1.1|Host: 127.0.0.1|";
+  private static final List<String> writtenValues = new CopyOnWriteArrayList<>();
+  private static PortReservation ports;
+
+  @BeforeAll
+  static void startGateway(@TempDir Path directory) throws Exception {
+    NodeApi node =
+        Reflection.newProxy(
+            NodeApi.class,
+            (_, _, arguments) -> {
+              writtenValues.add(
+                  ((WriteRequest) arguments[0]).getChanges(0).getPut().getValue().toStringUtf8());
+              return CompletableFuture.completedFuture(
+                  WriteResponse.newBuilder()
+                      .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
+                      .build());
+            });
+    ports = PortReservation.reserveAny(1);
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort());
+    new HttpGateway(new HttpConfig(address, List.of(), "", directory, null), node).start();
+  }
+
+  @AfterAll
+  static void releasePort() throws Exception {
+    ports.close();
+  }
+
+  /** Sends {@code request}, with CRLF for each '|', closes the output, and returns the response. */
+  private static String sendRequest(String request) throws IOException {
+    writtenValues.clear();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), ports.getBasePort())) {
+      socket.getOutputStream().write(request.replace("|", "\r\n").getBytes(UTF_8));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 3||new",
+        "Transfer-Encoding: chunked||1|n|2|ew|0||",
+        "Expect: 100-continue|Content-Length: 3||new"
+      })
+  void writesNothingIfTheRequestIsCutAtAnyByte(String suffix) throws IOException {
+    String request = (PUT + suffix).replace("|", "\r\n");
+    for (int length = 0; length < request.length(); length++) {
+      assertThat(sendRequest(request.substring(0, length))).doesNotContain("200 OK");
+      assertThat(writtenValues).as("after %s bytes", length).isEmpty();
+    }
+    assertThat(sendRequest(request)).contains("200 OK");
+    assertThat(writtenValues).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "Content-Range: bytes 4-7/8|Content-Length: 4||INAL; 400; Content-Range",
+        "|; 411; Content-Length",
+        "Content-Length: 1|Content-Length: 3||new; 400; malformed",
+        "Transfer-Encoding: gzip, chunked||3|new|0||; 415; Transfer-Encoding",
+        "Transfer-Encoding: chunked||3|new|x||; 400; malformed"
+      })
+  void refusesAPartialOrAmbiguousBody(String suffix, int statusCode, String cause)
+      throws IOException {
+    assertThat(sendRequest(PUT + suffix))
+        .startsWith("HTTP/1.1 " + statusCode)
+        .contains("INVALID_ARGUMENT", cause);
+    assertThat(writtenValues).isEmpty();
+  }
+
+  @Test
+  void appliesPipelinedRequestsInOrder() throws IOException {
+    String response =
+        sendRequest(
+            PUT
+                + "Content-Length: 1||a"
+                + PUT
+                + "If-Match: 1|Content-Length: 1||b"
+                + PUT
+                + "Content-Length: 0||");
+    assertThat(response).containsSubsequence("200 OK", "400 Bad Request", "200 OK");
+    assertThat(writtenValues).containsExactly("a", "");
+  }
+}
