@@ -4,6 +4,8 @@ tests:
   - name: a healthy, busy cluster fires nothing
     interval: 1m
     input_series:
+      - { series: 'factd_repairs_stalled{shard="0",cause="NO_LEASES"}', values: 0x20 }
+      - { series: 'factd_subscription_stalled_consumers{subscription="audit"}', values: 0x20 }
       - { series: 'up{job="factd",instance="a"}', values: 1x20 }
       - { series: 'factd_ready{instance="a"}', values: 1x20 }
       - { series: 'factd_replica_leader{group="root",instance="a"}', values: 1x20 }
@@ -30,6 +32,9 @@ tests:
   - name: each fault fires its alert
     interval: 1m
     input_series:
+      - { series: 'factd_repairs_stalled{shard="0",cause="NO_LEASES"}', values: 1x20 }
+      - { series: 'factd_subscription_stalled_consumers{subscription="audit"}', values: 1x20 }
+      - { series: 'factd_degraded{instance="a"}', values: 1x20 }
       - { series: 'up{job="factd",instance="c"}', values: 0x20 }
       - { series: 'factd_ready{instance="a"}', values: 0x20 }
       - { series: 'factd_replica_leader{group="root",instance="a"}', values: 0x20 }
@@ -55,9 +60,12 @@ tests:
         exp_samples:
           - { labels: '{alertname="FactdNodeDown"}', value: 1 }
           - { labels: '{alertname="FactdNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="FactdNodeDegraded"}', value: 1 }
           - { labels: '{alertname="FactdGroupHasNoLeader"}', value: 1 }
           - { labels: '{alertname="FactdReplicaLagging"}', value: 1 }
           - { labels: '{alertname="FactdRepairsSlow"}', value: 1 }
+          - { labels: '{alertname="FactdRepairsStalled"}', value: 1 }
+          - { labels: '{alertname="FactdConsumerStalled"}', value: 1 }
           - { labels: '{alertname="FactdNoWorker"}', value: 1 }
           - { labels: '{alertname="FactdFactsFailed"}', value: 1 }
           - { labels: '{alertname="FactdLeasesExpiring"}', value: 1 }

@@ -19,6 +19,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is catching up or cannot reach a majority."
 
+      - alert: FactdNodeDegraded
+        expr: factd_degraded == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slow or isolated, and has handed over its leaderships."
+
       - alert: FactdGroupHasNoLeader
         expr: max by (group) (factd_replica_leader) == 0
         for: 30s
@@ -33,6 +40,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is over 2 minutes behind in group {{ $labels.group }}."
+
+      - alert: FactdRepairsStalled
+        expr: sum by (cause) (factd_repairs_stalled) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards have stale facts and commit none. The cause is {{ $labels.cause }}."
 
       - alert: FactdRepairsSlow
         expr: max by (function) (factd_oldest_stale_seconds) > 60
@@ -68,6 +82,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Subscription {{ $labels.subscription }} has notices and no consumer."
+
+      - alert: FactdConsumerStalled
+        expr: max by (subscription) (factd_subscription_stalled_consumers) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A connected consumer of {{ $labels.subscription }} has stopped acknowledging."
 
       - alert: FactdOutboxFilling
         expr: max by (shard) (factd_outbox_bytes / factd_outbox_quota_bytes) > 0.7

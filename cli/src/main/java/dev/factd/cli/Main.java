@@ -16,11 +16,14 @@ import dev.factd.cli.evidence.GetCommand;
 import dev.factd.cli.evidence.HoldCommand;
 import dev.factd.cli.evidence.PutCommand;
 import dev.factd.cli.facts.DefineCommand;
+import dev.factd.cli.facts.DependentsCommand;
 import dev.factd.cli.facts.ExplainCommand;
 import dev.factd.cli.facts.FunctionCommand;
 import dev.factd.cli.facts.InvalidateCommand;
+import dev.factd.cli.facts.ListCommand;
 import dev.factd.cli.facts.LookupCommand;
 import dev.factd.cli.facts.RedefineCommand;
+import dev.factd.cli.facts.WaitCommand;
 import dev.factd.cli.notices.SubscriptionCommand;
 import dev.factd.cli.notices.WatchCommand;
 import dev.factd.cli.status.StatusCommand;
@@ -49,6 +52,9 @@ import picocli.CommandLine.Command;
       InvalidateCommand.class,
       LookupCommand.class,
       ExplainCommand.class,
+      ListCommand.class,
+      DependentsCommand.class,
+      WaitCommand.class,
       WatchCommand.class,
       SubscriptionCommand.class,
       FunctionCommand.class,

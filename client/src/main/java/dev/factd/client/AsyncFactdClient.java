@@ -20,12 +20,15 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -35,6 +38,7 @@ import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import io.grpc.MethodDescriptor;
@@ -146,6 +150,17 @@ public final class AsyncFactdClient {
                 FunctionVersion.newBuilder().setFunction(function).setVersion(version)));
   }
 
+  /** Like {@link #setFunctionVersion}, but refused unless a connected worker has that version. */
+  public CompletableFuture<WriteResponse> deployFunctionVersion(String function, int version) {
+    return writeChange(
+        Change.newBuilder()
+            .setSetFunctionVersion(
+                FunctionVersion.newBuilder()
+                    .setFunction(function)
+                    .setVersion(version)
+                    .setRequireWorker(true)));
+  }
+
   /** Limits how long churn coalescing holds writes to keys with a prefix. */
   public CompletableFuture<WriteResponse> setHoldPolicy(String prefix, Duration maxHold) {
     return writeChange(
@@ -244,12 +259,36 @@ public final class AsyncFactdClient {
 
   /** Creates a durable subscription to facts with a key prefix, unless it exists. */
   public CompletableFuture<SubscribeResponse> subscribe(String name, String prefix) {
-    SubscribeRequest request =
-        SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build();
+    return subscribe(SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build());
+  }
+
+  /**
+   * Creates a durable subscription with any options, unless it exists. The client sets the request
+   * id.
+   */
+  public CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request) {
     return changeSubscription(
         FactdGrpc.getSubscribeMethod(),
         request,
         id -> request.toBuilder().setRequestId(id).build());
+  }
+
+  /** Returns one page of the facts that match the request, with their groups. */
+  public CompletableFuture<ListFactsResponse> listFactsPage(ListFactsRequest request) {
+    return submitRead(FactdGrpc.getListFactsMethod(), List.of(), request);
+  }
+
+  /**
+   * Completes when the dependents of a write are repaired or FAILED, or else with the progress at
+   * {@code timeout}. The client sets {@code wait_ms}.
+   */
+  public CompletableFuture<RepairProgress> waitForRepairs(
+      WaitForRepairsRequest request, Duration timeout) {
+    return new RepairPoller(
+            poll -> submitRead(FactdGrpc.getWaitForRepairsMethod(), List.of(), poll),
+            request,
+            timeout)
+        .start();
   }
 
   /** Deletes a subscription and its backlog. */

@@ -7,17 +7,26 @@ import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FactGroup;
+import dev.factd.protocol.FactGroups;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
@@ -119,6 +128,11 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.setFunctionVersion(function, version));
   }
 
+  /** Like {@link #setFunctionVersion}, but refused unless a connected worker has that version. */
+  public WriteResponse deployFunctionVersion(String function, int version) {
+    return cluster.await(() -> asyncClient.deployFunctionVersion(function, version));
+  }
+
   /** Limits how long churn coalescing holds writes to keys with a prefix. */
   public WriteResponse setHoldPolicy(String prefix, Duration maxHold) {
     return cluster.await(() -> asyncClient.setHoldPolicy(prefix, maxHold));
@@ -190,6 +204,14 @@ public final class FactdClient implements AutoCloseable {
     cluster.await(() -> asyncClient.subscribe(name, prefix));
   }
 
+  /**
+   * Creates a durable subscription with any options, unless it exists. The client sets the request
+   * id.
+   */
+  public void subscribe(SubscribeRequest request) {
+    cluster.await(() -> asyncClient.subscribe(request));
+  }
+
   /** Deletes a subscription and its backlog. */
   public void unsubscribe(String name) {
     cluster.await(() -> asyncClient.unsubscribe(name));
@@ -253,6 +275,55 @@ public final class FactdClient implements AutoCloseable {
         });
   }
 
+  /** Returns one page of the facts that match the request, with their groups. */
+  public ListFactsResponse listFactsPage(ListFactsRequest request) {
+    return cluster.await(() -> asyncClient.listFactsPage(request));
+  }
+
+  /** Iterates over all facts that match the request's filters, in no useful order. */
+  public Iterator<ListedFact> listFacts(ListFactsRequest request) {
+    return new PageIterator<>(
+        cursor -> {
+          ListFactsResponse page = listFactsPage(request.toBuilder().setCursor(cursor).build());
+          return new PageIterator.Page<>(page.getFactsList(), page.getNextCursor());
+        });
+  }
+
+  /** Counts the facts that match the request's filters, by function, status and cause. */
+  public List<FactGroup> groupFacts(ListFactsRequest request) {
+    FactGroups groups = new FactGroups();
+    new PageIterator<FactGroup>(
+            cursor -> {
+              ListFactsResponse page =
+                  listFactsPage(request.toBuilder().setOmitFacts(true).setCursor(cursor).build());
+              return new PageIterator.Page<>(page.getGroupsList(), page.getNextCursor());
+            })
+        .forEachRemaining(groups::addGroup);
+    return groups.getGroups();
+  }
+
+  /** Iterates over the facts that depend on an evidence record, directly or through other facts. */
+  public Iterator<ListedFact> listDependents(String evidenceKey) {
+    return listFacts(
+        ListFactsRequest.newBuilder()
+            .setDependsOn(InputKey.newBuilder().setKey(evidenceKey))
+            .build());
+  }
+
+  /**
+   * Returns when the dependents of a revision are repaired or FAILED, or else returns the progress
+   * at {@code timeout}.
+   */
+  public RepairProgress waitForRepairs(long revision, Duration timeout) {
+    return waitForRepairs(
+        WaitForRepairsRequest.newBuilder().setRevision(revision).build(), timeout);
+  }
+
+  /** Like {@link #waitForRepairs(long, Duration)}, and the request may name the write's keys. */
+  public RepairProgress waitForRepairs(WaitForRepairsRequest request, Duration timeout) {
+    return cluster.await(() -> asyncClient.waitForRepairs(request, timeout));
+  }
+
   /** Iterates over the evidence records with a key prefix, in no useful order. */
   public Iterator<EvidenceRecord> scanEvidence(String prefix) {
     return new PageIterator<>(
@@ -285,10 +356,20 @@ public final class FactdClient implements AutoCloseable {
    */
   public NoticeConsumer consumeFromCurrentState(
       String name, String prefix, Consumer<ScannedFact> factHandler, NoticeHandler noticeHandler) {
-    subscribe(name, prefix);
+    return consumeFromCurrentState(
+        SubscribeRequest.newBuilder().setName(name).setPrefix(prefix).build(),
+        factHandler,
+        noticeHandler);
+  }
+
+  /** The same, for a subscription with any options. */
+  public NoticeConsumer consumeFromCurrentState(
+      SubscribeRequest request, Consumer<ScannedFact> factHandler, NoticeHandler noticeHandler) {
+    subscribe(request);
     Iterator<Runnable> scanSteps =
-        Iterators.transform(scanFacts(prefix), fact -> () -> factHandler.accept(fact));
-    return new NoticeConsumer(cluster, options.timeout(), name, scanSteps, noticeHandler, false)
+        Iterators.transform(scanFacts(request.getPrefix()), fact -> () -> factHandler.accept(fact));
+    return new NoticeConsumer(
+            cluster, options.timeout(), request.getName(), scanSteps, noticeHandler, false)
         .start();
   }
 

@@ -17,4 +17,13 @@ public final class ChangeKeys {
       case CHANGE_NOT_SET -> "";
     };
   }
+
+  /** Returns the namespace of the change's key. A hold policy's prefix is one of evidence keys. */
+  public static KeyKind getKind(Change change) {
+    return switch (change.getChangeCase()) {
+      case PUT, DELETE_EVIDENCE, SET_HOLD_POLICY -> KeyKind.KEY_KIND_EVIDENCE;
+      case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT -> KeyKind.KEY_KIND_FACT;
+      case SET_FUNCTION_VERSION, CHANGE_NOT_SET -> KeyKind.KEY_KIND_FUNCTION;
+    };
+  }
 }

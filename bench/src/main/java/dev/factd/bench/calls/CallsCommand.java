@@ -38,6 +38,13 @@ public final class CallsCommand implements Callable<Integer> {
       description = "The factd script whose commands are timed. Default: bin/factd.")
   private Path program = Path.of("bin/factd");
 
+  @Option(
+      names = "--dependent-count",
+      paramLabel = "N",
+      description =
+          "The facts that depend on one record, for waits and listings. Default: 1000000.")
+  private int dependentCount = 1_000_000;
+
   @Override
   public Integer call() throws Exception {
     if (!Files.isExecutable(program)) {
@@ -47,9 +54,9 @@ public final class CallsCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("factd-calls-");
     try {
       Floors floors = Floors.measure(directory);
-      try (LocalCluster cluster = LocalCluster.builder(directory).start()) {
+      try (LocalCluster cluster = LocalCluster.builder(directory).setHttpEnabled(true).start()) {
         cluster.waitUntilReady(START_TIMEOUT);
-        printTable(floors, cluster.getEndpoints(), directory);
+        printTable(floors, cluster, directory);
       }
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -57,7 +64,8 @@ public final class CallsCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void printTable(Floors floors, List<String> endpoints, Path directory) throws Exception {
+  private void printTable(Floors floors, LocalCluster cluster, Path directory) throws Exception {
+    List<String> endpoints = cluster.getEndpoints();
     printLine(
         "Round trip %.3f ms, fsync %.3f ms, transfer %.2f GB/s, JVM start %.0f ms.%n",
         floors.roundTripNanos() / 1e6,
@@ -71,16 +79,22 @@ public final class CallsCommand implements Callable<Integer> {
         Worker _ = Dataset.startWorker(options)) {
       Dataset.load(client);
       // Reads come first, because the writes add keys.
-      printRows(SdkCalls.listReads(client, options), floors, 0);
-      printRows(commands.listReads(), floors, floors.jvmStartNanos());
-      printRows(commands.listWrites(), floors, floors.jvmStartNanos());
-      printRows(SdkCalls.listWrites(client), floors, 0);
+      printRows(SdkCalls.listReads(client, options), floors);
+      printRows(commands.listReads(), floors);
+      printRows(commands.listWrites(), floors);
+      printRows(SdkCalls.listWrites(client), floors);
+      try (RepairCalls repairs =
+          new RepairCalls(client, options, cluster.getNode(0).getHttpEndpoint(), dependentCount)) {
+        repairs.loadFacts();
+        printRows(repairs.listCalls(commands), floors);
+      }
     }
   }
 
-  private void printRows(List<Call> calls, Floors floors, double startNanos) throws Exception {
+  private void printRows(List<Call> calls, Floors floors) throws Exception {
     for (Call call : calls) {
       double nanos = Timer.measureMedianNanos(call.action());
+      double startNanos = call.name().startsWith("factd ") ? floors.jvmStartNanos() : 0;
       double floorNanos = startNanos + floors.computeNanos(call.work());
       printLine(
           "| `%s` | %s | %.2f | %.2f | %.0f |",

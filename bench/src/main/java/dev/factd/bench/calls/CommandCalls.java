@@ -97,7 +97,7 @@ final class CommandCalls {
             "function set-version",
             "",
             WRITE,
-            index -> List.of("command", Integer.toString(index + 1))),
+            index -> List.of("--force", "command", Integer.toString(index + 1))),
         createCall("hold set", "", WRITE, _ -> List.of("held/", "0s")),
         createCall("subscription create", "", WRITE, _ -> List.of("command", "--prefix=unused/")),
         createCall("import", ONE, WRITE, _ -> List.of(smallFile)),
@@ -111,8 +111,7 @@ final class CommandCalls {
     return Files.write(file, Stream.concat(Stream.of("key,value"), rows).toList()).toString();
   }
 
-  private Call createCall(
-      String name, String input, Work work, IntFunction<List<String>> arguments) {
+  Call createCall(String name, String input, Work work, IntFunction<List<String>> arguments) {
     return new Call(
         "factd " + name,
         input,

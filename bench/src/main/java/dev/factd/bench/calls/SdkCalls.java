@@ -152,7 +152,7 @@ final class SdkCalls {
     }
   }
 
-  private static void requireCount(Iterator<?> items, int expectedCount) {
+  static void requireCount(Iterator<?> items, int expectedCount) {
     int count = Iterators.size(items);
     verify(count == expectedCount, "Expected %s items in the scan, got %s", expectedCount, count);
   }

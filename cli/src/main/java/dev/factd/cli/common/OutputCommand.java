@@ -22,8 +22,13 @@ public abstract class OutputCommand implements Callable<Integer> {
 
   /** Prints the text, or with --json the object. Fails if standard output is closed. */
   protected final void printResult(String text, Supplier<?> jsonObject) {
+    printText(isJson ? ProtoJson.format(jsonObject.get()) : text);
+  }
+
+  /** Prints results that are already formatted. Fails if standard output is closed. */
+  protected final void printText(String text) {
     PrintWriter output = spec.commandLine().getOut();
-    output.println(isJson ? ProtoJson.format(jsonObject.get()) : text);
+    output.println(text);
     if (output.checkError()) {
       throw new CommandException(ExitStatus.FAILURE, "Cannot write to standard output");
     }

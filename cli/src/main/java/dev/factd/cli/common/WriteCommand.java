@@ -1,17 +1,26 @@
 package dev.factd.cli.common;
 
-import com.google.common.collect.ImmutableMap;
 import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import dev.factd.client.PermanentException;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.server.http.ProtoJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that applies changes in one atomic write, and prints the new version. */
@@ -29,7 +38,19 @@ public abstract class WriteCommand extends ClientCommand {
       description = "The longest time that churn coalescing may hold the write; 0 publishes now.")
   private @Nullable Duration maxHold;
 
+  @Option(
+      names = "--wait",
+      description = "Then wait until the dependents of the write are repaired or FAILED.")
+  private boolean isWaiting;
+
+  @Mixin private final RepairWait wait = new RepairWait();
+
   protected abstract List<Change> createChanges() throws IOException;
+
+  /** Returns what follows the message of a FAILED_PRECONDITION error. */
+  protected String getPreconditionHint() {
+    return "";
+  }
 
   @Override
   protected final int execute(FactdClient client) throws IOException {
@@ -38,7 +59,7 @@ public abstract class WriteCommand extends ClientCommand {
     if (maxHold != null) {
       request.setMaxHoldMs((int) maxHold.toMillis());
     }
-    WriteResponse response = client.write(request.build());
+    WriteResponse response = submitWrite(client, request.build());
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
       Condition condition = request.getConditions(response.getFailedIndex());
       throw new CommandException(
@@ -46,21 +67,56 @@ public abstract class WriteCommand extends ClientCommand {
           "Nothing was written: %s did not have version %s at revision %s"
               .formatted(condition.getKey(), condition.getVersion(), response.getRevision()));
     }
-    printResult(
+    String text =
         response.getIsOverwritten()
             ? "overwritten by a later write"
-            : "version " + response.getVersion(),
-        () ->
-            ImmutableMap.of(
-                "revision",
-                response.getRevision(),
-                "version",
-                response.getVersion(),
-                "held_ms",
-                response.getHeldMs(),
-                "is_overwritten",
-                response.getIsOverwritten()));
-    return ExitStatus.OK;
+            : "version " + response.getVersion();
+    Map<String, Object> object = new LinkedHashMap<>();
+    object.put("revision", response.getRevision());
+    object.put("version", response.getVersion());
+    object.put("held_ms", response.getHeldMs());
+    object.put("is_overwritten", response.getIsOverwritten());
+    if (!isWaiting) {
+      printResult(text, () -> object);
+      return ExitStatus.OK;
+    }
+    RepairProgress progress =
+        waitForRepairs(client, request.getChangesList(), response.getRevision());
+    object.put("repairs", ProtoJson.toObject(progress));
+    printResult(text + "\n" + RepairWait.formatResult(progress), () -> object);
+    return RepairWait.getExitStatus(progress);
+  }
+
+  private WriteResponse submitWrite(FactdClient client, WriteRequest request) {
+    try {
+      return client.write(request);
+    } catch (PermanentException e) {
+      if (e.getCode() != ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+        throw e;
+      }
+      throw new CommandException(ExitStatus.CONFLICT, e.getMessage() + getPreconditionHint());
+    }
+  }
+
+  private RepairProgress waitForRepairs(FactdClient client, List<Change> changes, long revision) {
+    WaitForRepairsRequest.Builder request =
+        WaitForRepairsRequest.newBuilder().setRevision(revision);
+    changes.forEach(
+        change ->
+            request
+                .addKeysBuilder()
+                .setKind(ChangeKeys.getKind(change))
+                .setKey(ChangeKeys.getKey(change)));
+    try {
+      return wait.waitForRepairs(client, request.build(), this::printDiagnostic);
+    } catch (FactdException e) {
+      throw new CommandException(
+          ExitStatus.NOT_VALID,
+          "The write was applied at revision "
+              + revision
+              + ", but the wait for its repairs failed: "
+              + e.getMessage());
+    }
   }
 
   private static Condition parseCondition(String text) {

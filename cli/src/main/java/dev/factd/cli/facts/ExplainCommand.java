@@ -52,10 +52,13 @@ public final class ExplainCommand extends ClientCommand {
             ? "last commit: none"
             : "last commit: version %s, validated at revision %s, fencing token %s.%s"
                 .formatted(
-                    response.getVersion(),
+                    response.getCommitVersion(),
                     response.getValidatedRevision(),
                     response.getToken().getTerm(),
                     response.getToken().getCounter()));
+    if (response.getVersion() != response.getCommitVersion()) {
+      lines.add("value withdrawn: version " + response.getVersion());
+    }
     addList(lines, "direct inputs", response.getDirectInputsList(), ExplainCommand::formatInput);
     addList(
         lines,
@@ -93,11 +96,16 @@ public final class ExplainCommand extends ClientCommand {
   }
 
   private static String formatCause(StaleCause cause) {
-    return "%s  version %s -> %s"
-        .formatted(
-            formatKey(cause.getKind(), cause.getKey()),
-            cause.getUsedVersion(),
-            cause.getCurrentVersion());
+    String key = formatKey(cause.getKind(), cause.getKey());
+    if (cause.getKind() == KeyKind.KEY_KIND_FACT) {
+      return key + "  redefined, invalidated or deleted at revision " + cause.getCurrentVersion();
+    }
+    boolean isUnknown = cause.getKind() == KeyKind.KEY_KIND_FUNCTION && cause.getUsedVersion() == 0;
+    return key
+        + "  version "
+        + (isUnknown ? "unknown" : cause.getUsedVersion())
+        + " -> "
+        + cause.getCurrentVersion();
   }
 
   private static String formatKey(KeyKind kind, String key) {

@@ -6,6 +6,7 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.FunctionVersion;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,13 +24,25 @@ public final class FunctionCommand {
     @Parameters(index = "1", paramLabel = "VERSION", description = "The new version, from 1.")
     private int version;
 
+    @Option(names = "--force", description = "Set the version although no connected worker has it.")
+    private boolean isForced;
+
+    @Override
+    protected String getPreconditionHint() {
+      return ". Start such a worker first, or pass --force.";
+    }
+
     @Override
     protected List<Change> createChanges() {
       if (version < 1) {
         throw CommandException.createInvalidInput("VERSION must be at least 1, but is " + version);
       }
       FunctionVersion functionVersion =
-          FunctionVersion.newBuilder().setFunction(function).setVersion(version).build();
+          FunctionVersion.newBuilder()
+              .setFunction(function)
+              .setVersion(version)
+              .setRequireWorker(!isForced)
+              .build();
       return List.of(Change.newBuilder().setSetFunctionVersion(functionVersion).build());
     }
   }

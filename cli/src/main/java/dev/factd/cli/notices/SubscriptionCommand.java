@@ -7,6 +7,7 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.status.ClusterSummary;
 import dev.factd.cli.status.StatusTables;
 import dev.factd.client.FactdClient;
+import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.server.http.ProtoJson;
 import java.util.List;
@@ -32,9 +33,19 @@ public final class SubscriptionCommand {
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only facts with this prefix.")
     private String prefix = "";
 
+    @Option(
+        names = "--include-values",
+        description = "The notice of each commit carries its value and input versions.")
+    private boolean includesValues;
+
     @Override
     protected int execute(FactdClient client) {
-      client.subscribe(name, prefix);
+      client.subscribe(
+          SubscribeRequest.newBuilder()
+              .setName(name)
+              .setPrefix(prefix)
+              .setIncludeValues(includesValues)
+              .build());
       printResult("subscribed " + name, () -> ImmutableMap.of("name", name, "prefix", prefix));
       return ExitStatus.OK;
     }

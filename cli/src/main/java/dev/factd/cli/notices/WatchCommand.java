@@ -12,6 +12,8 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.server.http.ProtoJson;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,12 @@ public final class WatchCommand extends ClientCommand {
       description = "Exit after the batch that contains notice number N.")
   private long maxNoticeCount = Long.MAX_VALUE;
 
+  @Option(
+      names = "--include-values",
+      description =
+          "The notice of each commit carries its value and input versions. Creates the subscription if it does not exist.")
+  private boolean includesValues;
+
   private final AtomicLong noticeCount = new AtomicLong();
   private final CompletableFuture<@Nullable Void> countReached = new CompletableFuture<>();
 
@@ -58,7 +66,7 @@ public final class WatchCommand extends ClientCommand {
           "--count must be at least 1, but is " + maxNoticeCount);
     }
     if (subscription != null) {
-      consumeNotices(client, subscription, prefix != null);
+      consumeNotices(client, subscription, prefix != null || includesValues);
       return ExitStatus.OK;
     }
     String name = Limits.TEMPORARY_SUBSCRIPTION_PREFIX + "watch-" + UUID.randomUUID();
@@ -69,22 +77,24 @@ public final class WatchCommand extends ClientCommand {
   }
 
   private void consumeNotices(FactdClient client, String name, boolean isCreating) {
-    String keyPrefix = prefix == null ? "" : prefix;
+    SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setName(name);
     if (isCreating) {
-      client.subscribe(name, keyPrefix);
+      client.subscribe(
+          request.setPrefix(prefix == null ? "" : prefix).setIncludeValues(includesValues).build());
     } else if (isFromCurrentState) {
-      keyPrefix = readPrefix(client, name);
+      SubscriptionStatus stored = readSubscription(client, name);
+      request.setPrefix(stored.getPrefix()).setIncludeValues(stored.getIncludeValues());
     }
     printDiagnostic("Watching subscription " + name + ". Ctrl-C stops.");
     try (NoticeConsumer consumer =
         isFromCurrentState
-            ? client.consumeFromCurrentState(name, keyPrefix, this::printFact, this::printBatch)
+            ? client.consumeFromCurrentState(request.build(), this::printFact, this::printBatch)
             : client.consume(name, this::printBatch)) {
       CompletableFuture.anyOf(consumer.getTermination(), countReached).join();
     }
   }
 
-  private static String readPrefix(FactdClient client, String name) {
+  private static SubscriptionStatus readSubscription(FactdClient client, String name) {
     return SubscriptionCommand.listSubscriptions(client).stream()
         .filter(status -> status.getName().equals(name))
         .findAny()
@@ -92,8 +102,7 @@ public final class WatchCommand extends ClientCommand {
             () ->
                 new CommandException(
                     ExitStatus.NOT_FOUND,
-                    "Subscription " + name + " does not exist. --prefix creates it."))
-        .getPrefix();
+                    "Subscription " + name + " does not exist. --prefix creates it."));
   }
 
   private void printFact(ScannedFact fact) {
@@ -114,12 +123,23 @@ public final class WatchCommand extends ClientCommand {
   }
 
   private static String formatNotice(Notice notice) {
-    return "%s  %s  version %s  revision %s"
-        .formatted(
-            Text.escapeControls(notice.getKey()),
-            describeChange(notice),
-            notice.getVersion(),
-            notice.getRevision());
+    String line =
+        "%s  %s  version %s  revision %s"
+            .formatted(
+                Text.escapeControls(notice.getKey()),
+                describeChange(notice),
+                notice.getVersion(),
+                notice.getRevision());
+    if (!notice.hasValue()) {
+      return line;
+    }
+    return line
+        + "  "
+        + Text.formatBytes(notice.getValue())
+        + "  inputs "
+        + notice.getInputsList().stream()
+            .map(input -> Text.escapeControls(input.getKey()) + "@" + input.getVersion())
+            .toList();
   }
 
   private static String describeChange(Notice notice) {

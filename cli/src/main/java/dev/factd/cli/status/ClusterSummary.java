@@ -109,6 +109,18 @@ public final class ClusterSummary {
         });
   }
 
+  /** Returns the time that the STALE facts need at the present rate, if repairs are running. */
+  Optional<Long> estimateRemainingMillis() {
+    long staleCount =
+        getFunctions().stream()
+            .mapToLong(function -> function.getStaleCount() - function.getFailedCount())
+            .sum();
+    long commitsPerSecond = sumOverLeaders(LeaderStatus::getCommitsPerS);
+    return staleCount <= 0 || commitsPerSecond == 0
+        ? Optional.empty()
+        : Optional.of(1000 * staleCount / commitsPerSecond);
+  }
+
   List<FunctionStatus> getFunctions() {
     Map<String, FunctionStatus> functions = new TreeMap<>();
     for (ShardStatus shard : getLeadingReplicas()) {
@@ -148,6 +160,9 @@ public final class ClusterSummary {
       SubscriptionStatus first, SubscriptionStatus second) {
     return first.toBuilder()
         .setLagCount(first.getLagCount() + second.getLagCount())
+        .setUnacknowledgedMs(Math.max(first.getUnacknowledgedMs(), second.getUnacknowledgedMs()))
+        .setStalledConsumerCount(
+            Math.max(first.getStalledConsumerCount(), second.getStalledConsumerCount()))
         .setConsumerCount(Math.max(first.getConsumerCount(), second.getConsumerCount()))
         .build();
   }

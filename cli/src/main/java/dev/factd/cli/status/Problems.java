@@ -2,11 +2,13 @@ package dev.factd.cli.status;
 
 import dev.factd.cli.common.Text;
 import dev.factd.client.NodeReport;
+import dev.factd.protocol.Degradation;
 import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,7 @@ final class Problems {
     long undefinedInputCount = summary.sumOverLeaders(LeaderStatus::getUndefinedInputCount);
     if (undefinedInputCount > 0) {
       problems.add(
-          "Facts that wait for an undefined input fact: %s. 'factd explain KEY' names the input."
+          "Facts that wait for an undefined input fact: %s. 'factd list --status stale' names the inputs."
               .formatted(Text.formatCount(undefinedInputCount)));
     }
     summary.getLeadingReplicas().stream()
@@ -43,6 +45,7 @@ final class Problems {
                     "Subscription "
                         + name
                         + " has filled the outbox, so repairs stop. Consume it or delete it."));
+    ProgressProblems.addProblems(problems, summary);
     return problems;
   }
 
@@ -57,6 +60,12 @@ final class Problems {
       problems.add(
           "%s %s, so new facts and evidence are refused. Delete data, add nodes or raise that limit."
               .formatted(node, status.getMemoryShortage()));
+    }
+    if (status.getDegradation() != Degradation.DEGRADATION_NONE) {
+      problems.add(
+          node
+              + " is degraded, and hands over its leaderships: "
+              + ProtoJson.formatEnum(status.getDegradation().getValueDescriptor()));
     }
     Map<String, List<String>> groupsByDetail = new TreeMap<>();
     addRecovery(groupsByDetail, "the root group", status.getRoot());
@@ -99,7 +108,7 @@ final class Problems {
       }
       if (function.getFailedCount() > 0) {
         problems.add(
-            "FAILED facts of function %s: %s. 'factd explain KEY' shows the failure."
+            "FAILED facts of function %s: %s. 'factd list --status failed' shows the causes."
                 .formatted(name, Text.formatCount(function.getFailedCount())));
       }
     }

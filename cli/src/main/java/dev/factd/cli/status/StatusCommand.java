@@ -89,7 +89,7 @@ public final class StatusCommand extends ClientCommand {
                 formatCount(summary.getHeldWriteCount()),
                 summary.getRevision());
     printResult(
-        counters + formatProblems(Problems.findProblems(summary)),
+        counters + formatEstimate(summary, "  ") + formatProblems(Problems.findProblems(summary)),
         () -> {
           Map<String, Object> object = toJsonObject(summary);
           object.put("commits_per_s", commitsPerSecond);
@@ -101,12 +101,13 @@ public final class StatusCommand extends ClientCommand {
     List<String> sections = new ArrayList<>();
     sections.add(
         "revision %s, %s evidence records, %s facts in %s shards, %s stale"
-            .formatted(
-                summary.getRevision(),
-                formatCount(summary.getEvidenceCount()),
-                formatCount(summary.getFactCount()),
-                summary.getShardCount(),
-                formatStaleCount(summary)));
+                .formatted(
+                    summary.getRevision(),
+                    formatCount(summary.getEvidenceCount()),
+                    formatCount(summary.getFactCount()),
+                    summary.getShardCount(),
+                    formatStaleCount(summary))
+            + formatEstimate(summary, ", "));
     sections.add(StatusTables.formatNodes(summary.getReports()));
     if (!summary.getFunctions().isEmpty()) {
       sections.add(StatusTables.formatFunctions(summary.getFunctions()));
@@ -117,6 +118,13 @@ public final class StatusCommand extends ClientCommand {
     List<String> problems = Problems.findProblems(summary);
     sections.add(problems.isEmpty() ? "No problems." : "Problems:" + formatProblems(problems));
     return String.join("\n\n", sections);
+  }
+
+  private static String formatEstimate(ClusterSummary summary, String separator) {
+    return summary
+        .estimateRemainingMillis()
+        .map(millis -> separator + "about " + Text.formatSeconds(millis) + " left")
+        .orElse("");
   }
 
   private static String formatProblems(List<String> problems) {
@@ -137,6 +145,9 @@ public final class StatusCommand extends ClientCommand {
     object.put("fact_count", summary.getFactCount());
     object.put("stale_count", summary.sumOverLeaders(LeaderStatus::getStaleCount));
     object.put("is_stale_count_exact", summary.isStaleCountExact());
+    summary
+        .estimateRemainingMillis()
+        .ifPresent(millis -> object.put("estimated_remaining_ms", millis));
     object.put("lease_count", summary.sumOverLeaders(LeaderStatus::getLeaseCount));
     object.put("held_write_count", summary.getHeldWriteCount());
     object.put("problems", Problems.findProblems(summary));

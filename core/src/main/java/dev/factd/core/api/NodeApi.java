@@ -11,9 +11,12 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -23,6 +26,7 @@ import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
@@ -71,6 +75,11 @@ public interface NodeApi {
   CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request);
 
   CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request);
+
+  CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request);
+
+  CompletableFuture<RepairProgress> waitForRepairs(
+      WaitForRepairsRequest request, Cancellation cancellation);
 
   Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink);
 

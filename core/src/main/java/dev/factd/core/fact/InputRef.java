@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.Slots;
+import dev.factd.protocol.VersionedKey;
 import it.unimi.dsi.fastutil.Hash;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -97,5 +98,13 @@ public final class InputRef {
   /** Returns the version that clients see, which is 0 for an absent record. */
   public long getPublicVersion() {
     return isAbsent ? 0 : version;
+  }
+
+  public VersionedKey toVersionedKey() {
+    return VersionedKey.newBuilder()
+        .setKindValue(getKind())
+        .setKey(getKeyText())
+        .setVersion(getPublicVersion())
+        .build();
   }
 }

@@ -7,8 +7,10 @@ import dev.factd.protocol.NoticeBatch;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -23,10 +25,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
   /** Every notice up to {@code cursor} is acknowledged, or older than the subscription. */
-  public record Subscription(String name, String prefix, long cursor) {}
+  public record Subscription(String name, String prefix, boolean includesValues, long cursor) {
+    public boolean hasOptions(String otherPrefix, boolean otherIncludesValues) {
+      return prefix.equals(otherPrefix) && includesValues == otherIncludesValues;
+    }
+  }
+
+  // In a snapshot, this bit of a cursor marks a subscription that includes values.
+  private static final long VALUES_FLAG = Long.MIN_VALUE;
 
   private final NoticeLog log;
   private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
+  private final SortedSet<Subscription> subscriptionsByCursor =
+      new TreeSet<>(
+          Comparator.comparingLong(Subscription::cursor).thenComparing(Subscription::name));
+  private final List<String> valuePrefixes = new ArrayList<>();
   // The subscriptions that a restore has interrupted. They get no notices until they are deleted.
   private final SortedSet<String> unsynchronizedNames = new TreeSet<>();
   private final SubscriptionChanges changes = new SubscriptionChanges();
@@ -78,9 +91,14 @@ public final class Outbox {
   }
 
   public @Nullable Subscription findSlowestSubscription() {
-    return subscriptions.values().stream()
-        .min(Comparator.comparingLong(Subscription::cursor))
-        .orElse(null);
+    return subscriptionsByCursor.isEmpty() ? null : subscriptionsByCursor.first();
+  }
+
+  /**
+   * Returns the prefixes of the subscriptions that include values. The caller must not modify them.
+   */
+  public List<String> getValuePrefixes() {
+    return valuePrefixes;
   }
 
   /** Returns the first batch that has a notice after {@code version}. */
@@ -100,15 +118,35 @@ public final class Outbox {
     }
   }
 
-  void subscribe(String name, String prefix, long requestId) {
+  void subscribe(String name, String prefix, long requestId, boolean includesValues) {
     Subscription stored = subscriptions.get(name);
     boolean isAllowed =
         stored != null
-            ? stored.prefix().equals(prefix)
+            ? stored.hasOptions(prefix, includesValues)
             : !needsResynchronization(name) && !isAtSubscriptionLimit();
     if (isAllowed && requestId > changes.getLastId(name)) {
       changes.addChange(name, requestId);
-      subscriptions.putIfAbsent(name, new Subscription(name, prefix, lastVersion));
+      if (stored == null) {
+        addSubscription(new Subscription(name, prefix, includesValues, lastVersion));
+      }
+    }
+  }
+
+  private void addSubscription(Subscription subscription) {
+    subscriptions.put(subscription.name(), subscription);
+    subscriptionsByCursor.add(subscription);
+    if (subscription.includesValues()) {
+      valuePrefixes.add(subscription.prefix());
+    }
+  }
+
+  private void removeSubscription(String name) {
+    Subscription removed = subscriptions.remove(name);
+    if (removed != null) {
+      subscriptionsByCursor.remove(removed);
+      if (removed.includesValues()) {
+        valuePrefixes.remove(removed.prefix());
+      }
     }
   }
 
@@ -118,14 +156,17 @@ public final class Outbox {
       return;
     }
     changes.addChange(name, requestId);
-    subscriptions.remove(name);
+    removeSubscription(name);
     unsynchronizedNames.remove(name);
     trimLog();
   }
 
   void advanceCursor(String name, long version) {
-    subscriptions.computeIfPresent(
-        name, (_, old) -> new Subscription(name, old.prefix(), Math.max(old.cursor(), version)));
+    Subscription old = subscriptions.get(name);
+    if (old != null && version > old.cursor()) {
+      removeSubscription(name);
+      addSubscription(new Subscription(name, old.prefix(), old.includesValues(), version));
+    }
     trimLog();
   }
 
@@ -136,7 +177,7 @@ public final class Outbox {
 
   /** Continues after {@code baseVersion}, with {@code names} unsynchronized and no cursors. */
   void resetForRestore(long baseVersion, Set<String> names) {
-    subscriptions.clear();
+    List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
     unsynchronizedNames.addAll(names);
     changes.evictThrough(baseVersion);
     isRestored = true;
@@ -169,7 +210,7 @@ public final class Outbox {
     for (Subscription subscription : subscriptions.values()) {
       output.writeUTF(subscription.name());
       output.writeUTF(subscription.prefix());
-      output.writeLong(subscription.cursor());
+      output.writeLong(subscription.cursor() | (subscription.includesValues() ? VALUES_FLAG : 0));
     }
     changes.writeTo(output);
     output.writeBoolean(isRestored);
@@ -191,7 +232,10 @@ public final class Outbox {
     lastVersion = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
       String name = input.readUTF();
-      subscriptions.put(name, new Subscription(name, input.readUTF(), input.readLong()));
+      String prefix = input.readUTF();
+      long cursor = input.readLong();
+      addSubscription(
+          new Subscription(name, prefix, (cursor & VALUES_FLAG) != 0, cursor & ~VALUES_FLAG));
     }
     changes.readFrom(input);
     isRestored = input.readBoolean();

@@ -24,6 +24,7 @@ public final class ShardEntry {
   private static final int ADVANCE_CURSOR = 8;
   private static final int SWEEP = 9;
   private static final int ADD_WORD = 10;
+  private static final int SUBSCRIBE_WITH_VALUES = 20;
 
   private final ByteWriter writer = new ByteWriter();
 
@@ -66,8 +67,10 @@ public final class ShardEntry {
     writer.writeVarint(NOTICES).writeVarint(batch.getLastVersion()).writeBytes(batch.toByteArray());
   }
 
-  public void subscribe(String name, String prefix, long requestId) {
-    writeName(SUBSCRIBE, name).writeBytes(ByteString.copyFromUtf8(prefix)).writeVarint(requestId);
+  public void subscribe(String name, String prefix, long requestId, boolean includesValues) {
+    writeName(includesValues ? SUBSCRIBE_WITH_VALUES : SUBSCRIBE, name)
+        .writeBytes(ByteString.copyFromUtf8(prefix))
+        .writeVarint(requestId);
   }
 
   public void unsubscribe(String name, long requestId) {
@@ -112,7 +115,12 @@ public final class ShardEntry {
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
         case DROP_SEGMENT -> store.getSegments().dropIfUnreferenced(reader.readLong());
         case NOTICES -> outbox.appendNotices(reader.readVarint(), reader.readBytes());
-        case SUBSCRIBE -> outbox.subscribe(readText(reader), readText(reader), reader.readVarint());
+        case SUBSCRIBE, SUBSCRIBE_WITH_VALUES ->
+            outbox.subscribe(
+                readText(reader),
+                readText(reader),
+                reader.readVarint(),
+                operation == SUBSCRIBE_WITH_VALUES);
         case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
         case SWEEP -> store.recordSweep(reader.readVarint());

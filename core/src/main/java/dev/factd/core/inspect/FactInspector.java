@@ -1,5 +1,9 @@
 package dev.factd.core.inspect;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
@@ -9,10 +13,14 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.FunctionHistory;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
+import dev.factd.core.wire.InspectionRequest;
+import dev.factd.core.wire.ProgressQuery;
+import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
@@ -26,6 +34,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,9 +43,15 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Explains and lists facts. Call it only after a barrier and a leadership check. */
+/**
+ * Explains, scans and lists facts, and reports the progress of writes. Call it only after a barrier
+ * and a leadership check.
+ */
 public final class FactInspector {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int MAX_FOLLOWED_WRITE_COUNT = 1024;
+  private static final Duration FOLLOWED_WRITE_TIMEOUT = Duration.ofSeconds(30);
 
   private record WaitingScan(long revision, Runnable onApplied, Runnable onLeaderStop) {}
 
@@ -46,6 +61,9 @@ public final class FactInspector {
   private final LeaderLog log;
   private final RepairView repairs;
   private final CoalescedTask poll;
+  private final FactLister lister;
+  private final LoadingCache<ProgressQuery, WriteProgress> writes;
+  private final CoalescedTask expiry;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
 
   // In ascending order of revision.
@@ -64,6 +82,50 @@ public final class FactInspector {
     this.log = log;
     this.repairs = repairs;
     this.poll = new CoalescedTask(loop, this::resumeScans);
+    this.lister = new FactLister(evidence, store, log, repairs);
+    this.writes =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_FOLLOWED_WRITE_COUNT)
+            .expireAfterAccess(FOLLOWED_WRITE_TIMEOUT)
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return loop.getNanoTime();
+                  }
+                })
+            .build(
+                CacheLoader.from(
+                    query -> new WriteProgress(query, loop, evidence, store, log, repairs)));
+    this.expiry = new CoalescedTask(loop, this::expireWrites);
+  }
+
+  public void receiveRequest(
+      InspectionRequest request, Consumer<ShardReply.Builder> replier, Runnable onLeaderStop) {
+    if (request.hasList()) {
+      replier.accept(ShardReply.newBuilder().setList(lister.listPage(request.getList())));
+      return;
+    }
+    writes
+        .getUnchecked(request.getProgress())
+        .readProgress(
+            reply -> {
+              Runnable sendReply = () -> replier.accept(ShardReply.newBuilder().setProgress(reply));
+              if (reply.getProgress().getStaleCount() > 0) {
+                sendReply.run();
+              } else {
+                log.addCallback(sendReply, onLeaderStop); // The last commits may still be pending.
+              }
+            });
+    expireWrites();
+  }
+
+  private void expireWrites() {
+    writes.cleanUp();
+    if (writes.size() > 0) {
+      expiry.scheduleRun(FOLLOWED_WRITE_TIMEOUT.toNanos());
+    }
   }
 
   public void explain(String key, Consumer<ExplainResponse> onResponse, Runnable onLeaderStop) {
@@ -106,11 +168,7 @@ public final class FactInspector {
     names.put(hash, record.getKeyText());
     for (InputRef input : record.getInputs()) {
       names.put(input.getHash(), input.getKeyText());
-      response.addDirectInputs(
-          VersionedKey.newBuilder()
-              .setKindValue(input.getKind())
-              .setKey(input.getKeyText())
-              .setVersion(input.getPublicVersion()));
+      response.addDirectInputs(input.toVersionedKey());
     }
     record.addClosureTo(closureBuilder);
     store
@@ -140,12 +198,15 @@ public final class FactInspector {
       boolean wasDropped =
           kind == KeyHash.EVIDENCE && row == null && publicVersion > 0 && record.hasStaleMark();
       if (currentVersion > usedVersion || wasDropped) {
+        boolean isFunction = kind == KeyHash.FUNCTION;
         response.addStaleCauses(
             StaleCause.newBuilder()
                 .setKindValue(kind)
                 .setKey(name)
-                .setUsedVersion(publicVersion)
-                .setCurrentVersion(currentVersion));
+                .setUsedVersion(
+                    isFunction ? FunctionHistory.getVersionAt(row, usedVersion) : publicVersion)
+                .setCurrentVersion(
+                    isFunction ? EvidenceTable.getFunctionVersion(row) : currentVersion));
       }
     }
     evidenceKeys.sort(Comparator.comparing(VersionedKey::getKey));

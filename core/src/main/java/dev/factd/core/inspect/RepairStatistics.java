@@ -1,5 +1,6 @@
 package dev.factd.core.inspect;
 
+import dev.factd.protocol.DurationHistogram;
 import dev.factd.protocol.LeaderStatus;
 import java.util.concurrent.TimeUnit;
 
@@ -7,13 +8,22 @@ import java.util.concurrent.TimeUnit;
 public final class RepairStatistics {
   // Bucket i counts durations up to 2^i ms. The last bucket has no upper bound.
   private static final int BUCKET_COUNT = 22;
+  private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final long[] bucketCounts = new long[BUCKET_COUNT];
   private long totalMillis;
   private long lastCommitNanos;
 
+  // The commit rate covers the present window and the one before it.
+  private long previousWindowStartNanos;
+  private long previousWindowCount;
+  private long windowStartNanos;
+  private long windowCount;
+
   public RepairStatistics(long termStartNanos) {
     lastCommitNanos = termStartNanos;
+    windowStartNanos = termStartNanos;
+    previousWindowStartNanos = termStartNanos;
   }
 
   /**
@@ -26,14 +36,36 @@ public final class RepairStatistics {
     bucketCounts[Math.min(Long.SIZE - Long.numberOfLeadingZeros(millis - 1), BUCKET_COUNT - 1)]++;
     totalMillis += millis;
     lastCommitNanos = nowNanos;
+    rotateWindows(nowNanos);
+    windowCount++;
   }
 
   public void fillStatus(LeaderStatus.Builder status, long nowNanos) {
+    rotateWindows(nowNanos);
     status
         .setLastCommitAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastCommitNanos))
-        .setTotalRepairMs(totalMillis);
-    for (long count : bucketCounts) {
-      status.addRepairTimeCounts(count);
+        .setCommitsPerS(
+            Math.ceilDiv(
+                (previousWindowCount + windowCount) * 1000,
+                Math.max(1, TimeUnit.NANOSECONDS.toMillis(nowNanos - previousWindowStartNanos))));
+    DurationHistogram.Builder histogram =
+        status.getRepairTimeBuilder().setSumMicros(1000 * totalMillis);
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      if (index < BUCKET_COUNT - 1) {
+        histogram.addBucketLimitsMicros(1000L << index);
+      }
+      histogram.addBucketCounts(bucketCounts[index]);
+    }
+  }
+
+  private void rotateWindows(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= RATE_WINDOW_NANOS) {
+      boolean wasIdle = windowCount == 0 || elapsedNanos >= 2 * RATE_WINDOW_NANOS;
+      previousWindowStartNanos = wasIdle ? nowNanos : windowStartNanos;
+      previousWindowCount = wasIdle ? 0 : windowCount;
+      windowStartNanos = nowNanos;
+      windowCount = 0;
     }
   }
 }

@@ -128,6 +128,10 @@ public final class LeaderLog {
     return bytesInFlight + entry.getLength() + notices.getByteCount() >= MAX_BYTES_IN_FLIGHT;
   }
 
+  public NoticeBatcher getNotices() {
+    return notices;
+  }
+
   /** Returns the version that the next notice will have. Entries apply in order or not at all. */
   public long getNextVersion() {
     return notices.getNextVersion();

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Runs the steps of client requests that need a barrier. Thread-safe. */
 final class ClusterCalls {
@@ -85,6 +86,13 @@ final class ClusterCalls {
   static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  CompletableFuture<List<ShardReply>> callAllShards(ShardRequest request) {
+    return awaitAll(
+        IntStream.range(0, member.getShardCount())
+            .mapToObj(shard -> member.calls.call(shard, request.toBuilder()))
+            .toList());
   }
 
   int getShard(String key) {

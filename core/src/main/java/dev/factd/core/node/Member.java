@@ -7,6 +7,7 @@ import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.inspect.RevisionHistory;
 import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
 import dev.factd.core.notice.ConsumerRegistry;
@@ -45,6 +46,7 @@ final class Member implements ShardHost, RootListener {
   final EventLoop loop;
   final LeaderDirectory directory;
   final RootReplica root;
+  final RevisionHistory revisions = new RevisionHistory();
   final ShardCalls calls;
   final LookupService lookups;
   final LayoutController controller;
@@ -231,11 +233,13 @@ final class Member implements ShardHost, RootListener {
   @Override
   public void onRevision(long revision, long[] changedHashes) {
     shards.runOnLeaders(leader -> leader.getRepairs().onRevision(revision, changedHashes));
+    revisions.addRevision(revision, changedHashes);
   }
 
   @Override
   public void onEvidenceReset() {
     shards.runOnLeaders(leader -> leader.getRepairs().onEvidenceReset());
+    revisions.clear();
   }
 
   @Override

@@ -29,9 +29,12 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -41,6 +44,7 @@ import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
@@ -65,6 +69,8 @@ public final class Node implements NodeApi {
   private final DefinitionLimits definitionLimits;
   private final ClientWrites writes;
   private final SubscriptionCalls subscriptions;
+  private final InspectionCalls inspections;
+  private final FunctionVersionGuard versionGuard;
   private final StatusReader statusReader;
   private final Admission admission = new Admission("request bytes", 256 << 20);
 
@@ -76,6 +82,8 @@ public final class Node implements NodeApi {
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
     this.subscriptions = new SubscriptionCalls(member, writes);
+    this.inspections = new InspectionCalls(member, calls);
+    this.versionGuard = new FunctionVersionGuard(member, calls);
     this.statusReader = new StatusReader(member);
     this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
@@ -134,7 +142,9 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkWrite(request);
           member.memoryLimits.checkWrite(request);
-          return writes.submitWrite(request, cancellation);
+          return versionGuard
+              .checkWrite(request)
+              .thenCompose(_ -> writes.submitWrite(request, cancellation));
         });
   }
 
@@ -235,6 +245,17 @@ public final class Node implements NodeApi {
                   })
               .thenApply(ShardReply::getScan);
         });
+  }
+
+  @Override
+  public CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request) {
+    return admit(request, () -> inspections.listFacts(request));
+  }
+
+  @Override
+  public CompletableFuture<RepairProgress> waitForRepairs(
+      WaitForRepairsRequest request, Cancellation cancellation) {
+    return admit(request, () -> inspections.waitForRepairs(request, cancellation));
   }
 
   @Override

@@ -3,11 +3,14 @@ package dev.factd.core.notice;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One consumer's stream to this node. Instances are compared by identity. */
 public final class ConsumerSession {
   final ConsumerHello hello;
   final Session.Sink<ConsumeResponse> sink;
+  private final Map<Integer, Long> acknowledgedVersions = new ConcurrentHashMap<>();
 
   public ConsumerSession(ConsumerHello hello, Session.Sink<ConsumeResponse> sink) {
     this.hello = hello;
@@ -16,5 +19,12 @@ public final class ConsumerSession {
 
   public String getSubscription() {
     return hello.getSubscription();
+  }
+
+  /** Returns whether the consumer has made progress in the shard. Runs on that shard's loop. */
+  boolean advanceAcknowledgement(int shard, long version) {
+    long previous = acknowledgedVersions.getOrDefault(shard, 0L);
+    acknowledgedVersions.put(shard, Math.max(previous, version));
+    return version > previous;
   }
 }

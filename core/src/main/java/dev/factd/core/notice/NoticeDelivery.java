@@ -1,61 +1,44 @@
 package dev.factd.core.notice;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
+import dev.factd.core.log.NoticeBatcher;
 import dev.factd.core.log.TermLoop;
-import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.LeaderStatus;
-import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.SubscriptionStatus;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Sends applied notices to consumers, and logs their acknowledgements as cursors. */
+/**
+ * Sends applied notices to consumers, and logs their acknowledgements as cursors. Subscriptions are
+ * served round-robin, within limits of time and memory that do not grow with their number. Runs on
+ * the shard loop. See journal/notice-delivery.md.
+ */
 public final class NoticeDelivery {
-  private static final long MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
-  private static final int MAX_BATCHES_PER_STEP = 64;
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+  private static final long TOTAL_WINDOW_BYTES = 32 << 20;
+  private static final long CACHE_BYTES = 2 << 20;
+  private static final int MAX_SENDS_PER_TICK = 64;
+  private static final int MAX_SENDS_PER_STEP = 8;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long TEMPORARY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  private record SentBatch(long lastVersion, int byteCount) {}
-
-  /**
-   * Invariant: the durable cursor &lt;= loggedVersion &lt;= acknowledgedVersion &lt;= sentVersion.
-   */
-  private static final class Feed {
-    final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
-    @Nullable ConsumerSession consumer;
-    int consumerCount;
-    long loggedVersion;
-    long acknowledgedVersion;
-    long sentVersion;
-    long unacknowledgedBytes;
-    // When a temporary subscription last had a consumer, or else when this feed began.
-    long consumedNanos;
-
-    // The next batch has a matching notice, and waits for a consumer.
-    boolean isStalled;
-
-    Feed(long cursor, long now) {
-      consumedNanos = now;
-      loggedVersion = cursor;
-      acknowledgedVersion = cursor;
-      sentVersion = cursor;
-    }
-  }
 
   private final int shard;
   private final TermLoop loop;
@@ -66,7 +49,21 @@ public final class NoticeDelivery {
   private final LeadershipCheck leadership;
   private final CoalescedTask step;
   private final Outbox outbox;
-  private final Map<String, Feed> feeds = new LinkedHashMap<>();
+  private final Map<String, NoticeFeed> feeds = new LinkedHashMap<>();
+  private final SequencedSet<NoticeFeed> readyFeeds = new LinkedHashSet<>();
+
+  // Decoded batches by the version that precedes them, so that subscriptions share one copy.
+  private final LoadingCache<Long, NoticeBatch> batches =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(CACHE_BYTES)
+          .<Long, NoticeBatch>weigher((_, batch) -> batch.getSerializedSize())
+          .build(CacheLoader.from(this::readBatchAfter));
+  private long windowBytes = MAX_WINDOW_BYTES;
+  private int sendBudget = MAX_SENDS_PER_TICK;
+
+  // The names with an unsubscribe that has not applied yet.
+  private final List<String> deletedNames = new ArrayList<>();
   private long loggedNanos;
   private boolean isOutboxFull;
 
@@ -88,20 +85,21 @@ public final class NoticeDelivery {
     this.registry = registry;
     this.flushIntervalNanos = flushIntervalNanos;
     this.leadership = leadership;
-    this.step = new CoalescedTask(loop, this::onEntryApplied);
+    this.step = new CoalescedTask(loop, this::sendNotices);
     this.loggedNanos = loop.getNanoTime();
   }
 
   /** Call once, when the term starts. */
   public void start() {
-    assignConsumers();
+    outbox.getSubscriptions().keySet().forEach(this::refreshFeed);
+    onEntryApplied();
     registry.getSubscriptionNames().forEach(this::checkConsumers);
     loop.schedule(TICK_NANOS, this::tick);
   }
 
   /** Call when a consumer of {@code subscription} has connected or disconnected. */
   public void onConsumersChange(String subscription) {
-    assignConsumers();
+    refreshFeed(subscription);
     checkConsumers(subscription);
   }
 
@@ -127,29 +125,24 @@ public final class NoticeDelivery {
     return isOutboxFull && slowest != null ? slowest.name() : "";
   }
 
-  /** Call when consumers or subscriptions have changed. Consumers of a name share its shards. */
-  void assignConsumers() {
-    feeds.keySet().retainAll(outbox.getSubscriptions().keySet());
-    for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
-      Feed feed = feeds.get(subscription.name());
-      // One entry may delete a subscription and create it again, with a later cursor.
-      if (feed == null || feed.loggedVersion < subscription.cursor()) {
-        feed = new Feed(subscription.cursor(), loop.getNanoTime());
-        feeds.put(subscription.name(), feed);
-      }
-      List<ConsumerSession> consumers = registry.getSessions(subscription.name());
-      feed.consumerCount = consumers.size();
-      ConsumerSession consumer =
-          consumers.isEmpty() ? null : consumers.get(shard % consumers.size());
-      if (consumer != feed.consumer) {
-        feed.consumer = consumer;
-        feed.sentVersion = feed.acknowledgedVersion;
-        feed.unacknowledged.clear();
-        feed.unacknowledgedBytes = 0;
-        feed.isStalled = false;
-      }
+  /** Call when the subscription or its consumers have changed. */
+  void refreshFeed(String name) {
+    Outbox.Subscription subscription = outbox.getSubscriptions().get(name);
+    NoticeFeed previous = feeds.get(name);
+    if (previous != null && (subscription == null || !previous.isFeedOf(subscription))) {
+      removeFeed(name);
     }
-    onEntryApplied();
+    if (subscription != null && !deletedNames.contains(name)) {
+      long now = loop.getNanoTime();
+      NoticeFeed feed = feeds.computeIfAbsent(name, _ -> new NoticeFeed(shard, subscription, now));
+      feed.setConsumers(registry.getSessions(name), now);
+      readyFeeds.add(feed);
+      sendNotices();
+    }
+  }
+
+  private void removeFeed(String name) {
+    readyFeeds.remove(feeds.remove(name));
   }
 
   /** Call only after a leadership check: a deposed leader may lack a new subscription. */
@@ -176,83 +169,74 @@ public final class NoticeDelivery {
   }
 
   public void acknowledge(ConsumerSession session, long version) {
-    Feed feed = feeds.get(session.hello.getSubscription());
-    if (feed == null || version > outbox.getLastVersion()) {
-      return;
+    NoticeFeed feed = feeds.get(session.getSubscription());
+    if (feed != null && version <= outbox.getLastVersion()) {
+      feed.acknowledge(session, version, loop.getNanoTime());
+      readyFeeds.add(feed);
+      sendNotices();
     }
-    feed.acknowledgedVersion = Math.max(feed.acknowledgedVersion, version);
-    feed.sentVersion = Math.max(feed.sentVersion, version);
-    feed.isStalled = false;
-    while (!feed.unacknowledged.isEmpty()
-        && feed.unacknowledged.element().lastVersion() <= version) {
-      feed.unacknowledgedBytes -= feed.unacknowledged.remove().byteCount();
-    }
-    onEntryApplied();
   }
 
   public void onEntryApplied() {
     isOutboxFull = outbox.getByteCount() >= quotaBytes;
-    feeds.forEach(this::sendNotices);
+    queueReadyFeeds();
+    sendNotices();
   }
 
-  private void sendNotices(String name, Feed feed) {
-    Outbox.Subscription subscription = outbox.getSubscriptions().get(name);
-    for (int count = 0; subscription != null && !feed.isStalled; count++) {
-      if (feed.unacknowledged.isEmpty()) {
-        feed.acknowledgedVersion = feed.sentVersion; // The filter skipped the rest.
+  private void queueReadyFeeds() {
+    for (NoticeFeed feed : feeds.values()) {
+      if (feed.canSend(outbox.getLastVersion(), windowBytes)) {
+        readyFeeds.add(feed);
       }
-      if (feed.sentVersion >= outbox.getLastVersion()
-          || feed.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
-        return;
-      }
-      if (count == MAX_BATCHES_PER_STEP) {
+    }
+  }
+
+  private void sendNotices() {
+    long lastVersion = outbox.getLastVersion();
+    for (int count = 0; sendBudget > 0 && !readyFeeds.isEmpty(); ) {
+      if (count == MAX_SENDS_PER_STEP) {
         step.queueRun();
         return;
       }
-      NoticeBatch stored = outbox.readBatchAfter(feed.sentVersion);
-      if (stored == null) {
-        throw new IllegalStateException("the outbox lacks version " + (feed.sentVersion + 1));
+      NoticeFeed feed = readyFeeds.removeFirst();
+      if (feed.canSend(lastVersion, windowBytes)) {
+        count++;
+        sendBudget--;
+        feed.sendBatches(
+            feeds.size() == 1 ? this::readBatchAfter : batches::getUnchecked,
+            lastVersion,
+            NoticeBatcher.BATCH_BYTES,
+            2 * flushIntervalNanos.getAsLong(),
+            loop.getNanoTime());
       }
-      NoticeBatch batch = filterBatch(stored, subscription.prefix());
-      if (batch.getNoticesCount() > 0) {
-        if (feed.consumer == null) {
-          feed.isStalled = true;
-          return;
-        }
-        feed.consumer.sink.sendDeferrableResponse(
-            ConsumeResponse.newBuilder().addBatches(batch).build(),
-            2 * flushIntervalNanos.getAsLong());
-        feed.unacknowledged.add(new SentBatch(batch.getLastVersion(), batch.getSerializedSize()));
-        feed.unacknowledgedBytes += batch.getSerializedSize();
-      }
-      feed.sentVersion = batch.getLastVersion();
     }
   }
 
-  private static NoticeBatch filterBatch(NoticeBatch batch, String prefix) {
-    if (prefix.isEmpty()) {
-      return batch;
-    }
-    List<Notice> matching =
-        batch.getNoticesList().stream().filter(n -> n.getKey().startsWith(prefix)).toList();
-    return batch.toBuilder().clearNotices().addAllNotices(matching).build();
+  private NoticeBatch readBatchAfter(long version) {
+    return Objects.requireNonNull(
+        outbox.readBatchAfter(version), () -> "the outbox lacks version " + (version + 1));
   }
 
-  /** Forgets a subscription at once, so that no cursor of it reaches one with the same name. */
+  /**
+   * Stops the feed at once, so that none of its cursors reaches a later subscription of that name.
+   */
   void unsubscribe(String name, long requestId) {
-    feeds.remove(name);
+    removeFeed(name);
+    deletedNames.add(name);
     log.openEntry().unsubscribe(name, requestId);
-    log.afterApplied(() -> onConsumersChange(name), () -> {});
+    log.afterApplied(
+        () -> {
+          deletedNames.remove(name);
+          onConsumersChange(name);
+        },
+        () -> {});
   }
 
   /** Deletes the temporary subscriptions that are abandoned or stop repairs. */
   private void expireSubscriptions(long now) {
     for (String name : feeds.keySet().stream().filter(Outbox::isTemporary).toList()) {
-      Feed feed = Objects.requireNonNull(feeds.get(name));
-      if (feed.consumer != null) {
-        feed.consumedNanos = now;
-      }
-      if (now - feed.consumedNanos > TEMPORARY_TIMEOUT_NANOS
+      if (Objects.requireNonNull(feeds.get(name)).getNanosWithoutConsumer(now)
+              > TEMPORARY_TIMEOUT_NANOS
           || name.equals(getBlockingSubscription())) {
         unsubscribe(name, outbox.getChanges().getLastId(name));
       }
@@ -262,18 +246,22 @@ public final class NoticeDelivery {
   private void tick() {
     loop.schedule(TICK_NANOS, this::tick);
     long now = loop.getNanoTime();
-    if (now - loggedNanos < CURSOR_INTERVAL_NANOS && !isOutboxFull) {
-      return;
+    if (now - loggedNanos >= CURSOR_INTERVAL_NANOS || isOutboxFull) {
+      loggedNanos = now;
+      expireSubscriptions(now);
+      for (NoticeFeed feed : feeds.values()) {
+        feed.checkTimeout(now);
+        feed.logCursor(log);
+      }
+      long consumedCount = feeds.values().stream().filter(NoticeFeed::hasConsumer).count();
+      windowBytes = Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, consumedCount));
+      queueReadyFeeds();
+      if (outbox.getByteCount() == 0) {
+        batches.invalidateAll();
+      }
     }
-    loggedNanos = now;
-    expireSubscriptions(now);
-    feeds.forEach(
-        (name, feed) -> {
-          if (feed.acknowledgedVersion > feed.loggedVersion) {
-            feed.loggedVersion = feed.acknowledgedVersion;
-            log.openEntry().advanceCursor(name, feed.loggedVersion);
-          }
-        });
+    sendBudget = MAX_SENDS_PER_TICK;
+    sendNotices();
   }
 
   public void fillStatus(LeaderStatus.Builder status) {
@@ -282,13 +270,17 @@ public final class NoticeDelivery {
       status.addSubscriptionsBuilder().setName(name).setNeedsResynchronization(true);
     }
     for (Outbox.Subscription subscription : outbox.getSubscriptions().values()) {
-      Feed feed = feeds.get(subscription.name());
-      status.addSubscriptions(
-          SubscriptionStatus.newBuilder()
+      SubscriptionStatus.Builder entry =
+          status
+              .addSubscriptionsBuilder()
               .setName(subscription.name())
               .setPrefix(subscription.prefix())
-              .setLagCount(outbox.getLastVersion() - subscription.cursor())
-              .setConsumerCount(feed == null ? 0 : feed.consumerCount));
+              .setIncludeValues(subscription.includesValues())
+              .setLagCount(outbox.getLastVersion() - subscription.cursor());
+      NoticeFeed feed = feeds.get(subscription.name());
+      if (feed != null) {
+        feed.fillStatus(entry, loop.getNanoTime());
+      }
     }
   }
 }

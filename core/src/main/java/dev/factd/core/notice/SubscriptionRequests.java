@@ -2,6 +2,7 @@ package dev.factd.core.notice;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Outbox;
+import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ErrorCode;
@@ -30,10 +31,18 @@ public final class SubscriptionRequests {
 
   public void subscribe(
       SubscribeRequest request, Consumer<ShardReply.Builder> replier, Runnable onLeaderStop) {
-    log.openEntry().subscribe(request.getName(), request.getPrefix(), request.getRequestId());
+    ShardEntry entry = log.openEntry();
+    if (request.getIncludeValues()) {
+      log.getNotices().addPendingValuePrefix(request.getPrefix(), entry);
+    }
+    entry.subscribe(
+        request.getName(), request.getPrefix(), request.getRequestId(), request.getIncludeValues());
     log.afterApplied(
         () -> {
-          delivery.assignConsumers();
+          if (request.getIncludeValues()) {
+            log.getNotices().removePendingValuePrefix(request.getPrefix());
+          }
+          delivery.refreshFeed(request.getName());
           replier.accept(createSubscribeReply(request));
         },
         onLeaderStop);
@@ -42,15 +51,16 @@ public final class SubscriptionRequests {
   private ShardReply.Builder createSubscribeReply(SubscribeRequest request) {
     String name = request.getName();
     Outbox.Subscription stored = outbox.getSubscriptions().get(name);
-    if (stored != null && !stored.prefix().equals(request.getPrefix())) {
+    if (stored != null && !stored.hasOptions(request.getPrefix(), request.getIncludeValues())) {
       return createErrorReply(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           String.format(
               Locale.ROOT,
-              "shard %d has subscription %s with prefix \"%s\"",
+              "shard %d has subscription %s with prefix \"%s\" and include_values %s",
               shard,
               name,
-              stored.prefix()));
+              stored.prefix(),
+              stored.includesValues()));
     }
     if (outbox.getChanges().hasChangeSince(name, request.getRequestId())) {
       return ShardReply.newBuilder();

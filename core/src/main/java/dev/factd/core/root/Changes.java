@@ -18,13 +18,7 @@ final class Changes {
   }
 
   static long getHash(Change change) {
-    int kind =
-        switch (change.getChangeCase()) {
-          case PUT, DELETE_EVIDENCE -> KeyHash.EVIDENCE;
-          case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT -> KeyHash.FACT;
-          case SET_FUNCTION_VERSION, CHANGE_NOT_SET -> KeyHash.FUNCTION;
-          case SET_HOLD_POLICY -> HOLD_POLICY;
-        };
+    int kind = change.hasSetHoldPolicy() ? HOLD_POLICY : ChangeKeys.getKind(change).getNumber();
     return KeyHash.of(kind, ChangeKeys.getKey(change));
   }
 }

@@ -95,7 +95,7 @@ public final class EvidenceTable {
 
   /** Returns the version that workers must announce, from a function's row. */
   public static int getFunctionVersion(@Nullable RootRecord record) {
-    return record == null ? 1 : Integer.parseInt(record.value().toStringUtf8());
+    return FunctionHistory.getVersionAt(record, Long.MAX_VALUE);
   }
 
   /** Pages through the hashes of one kind; see {@link dev.factd.core.table.LongTable}. */

@@ -233,7 +233,7 @@ final class RootState {
                   key, revision, previous.valueVersion(), previous.isDeleted(), previous.value());
       case SET_FUNCTION_VERSION -> {
         int version = change.getSetFunctionVersion().getVersion();
-        ByteString text = ByteString.copyFromUtf8(Integer.toString(version));
+        ByteString text = FunctionHistory.encodeChange(previous, version);
         yield version == EvidenceTable.getFunctionVersion(previous)
             ? null
             : new RootRecord(key, revision, revision, false, text);

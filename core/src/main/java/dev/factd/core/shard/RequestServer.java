@@ -69,6 +69,10 @@ final class RequestServer {
       case SCAN ->
           leader.inspector.scanFacts(
               request.getScan(), response -> replier.accept(reply.setScan(response)), refuse);
+      case WORKER_QUERY ->
+          replier.accept(
+              reply.addAllWorkerVersions(leader.findWorkerVersions(request.getWorkerQuery())));
+      case INSPECTION -> leader.inspector.receiveRequest(request.getInspection(), replier, refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier, refuse);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier, refuse);
       case REQUEST_NOT_SET -> refuse.run();

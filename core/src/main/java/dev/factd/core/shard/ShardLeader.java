@@ -17,7 +17,9 @@ import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
+import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.LeaderStatus;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -200,5 +202,15 @@ public final class ShardLeader implements LeaderLog.Listener {
     repairs.fillStatus(status);
     delivery.fillStatus(status);
     return status.build();
+  }
+
+  /** Returns the versions of a function that the workers of this node have. */
+  List<Integer> findWorkerVersions(String function) {
+    return replica.host.getWorkerSessions().stream()
+        .flatMap(session -> session.hello.getFunctionsList().stream())
+        .filter(offer -> offer.getFunction().equals(function))
+        .map(FunctionOffer::getVersion)
+        .distinct()
+        .toList();
   }
 }

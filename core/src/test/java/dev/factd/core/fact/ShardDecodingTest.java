@@ -73,7 +73,7 @@ class ShardDecodingTest {
       ShardEntry entry = new ShardEntry();
       entry.begin(TERM, 1);
       RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, entry::addWord);
-      entry.subscribe("caché", "quote/", 1);
+      entry.subscribe("caché", "quote/", 1, true);
       for (int count = random.nextInt(40); count > 0; count--) {
         String key = List.of("quote/", "é:", "").get(random.nextInt(3)) + random.nextInt(12);
         long hash = KeyHash.of(KeyHash.FACT, key);
@@ -121,7 +121,7 @@ class ShardDecodingTest {
       assertThat(store.getOutbox().readBatchAfter(batch.getLastVersion() - 1)).isEqualTo(batch);
     }
     assertThat(store.getOutbox().getSubscriptions().values())
-        .containsExactly(new Outbox.Subscription("caché", "quote/", 0));
+        .containsExactly(new Outbox.Subscription("caché", "quote/", true, 0));
     assertThat(store.getSweptRevision()).isEqualTo(sample.sweptRevision);
   }
 

@@ -31,6 +31,8 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           mapMethod(FactdGrpc.getStreamLookupsMethod(), Role.READER),
           mapMethod(FactdGrpc.getExplainMethod(), Role.READER),
           mapMethod(FactdGrpc.getScanFactsMethod(), Role.READER),
+          mapMethod(FactdGrpc.getListFactsMethod(), Role.READER),
+          mapMethod(FactdGrpc.getWaitForRepairsMethod(), Role.READER),
           mapMethod(FactdGrpc.getScanEvidenceMethod(), Role.READER),
           mapMethod(FactdGrpc.getGetTopologyMethod(), Role.READER),
           mapMethod(FactdGrpc.getGetNodeStatusMethod(), Role.READER),

@@ -22,10 +22,13 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -35,6 +38,7 @@ import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
@@ -91,6 +95,17 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void explain(ExplainRequest request, StreamObserver<ExplainResponse> observer) {
     sendReadResult(node.explain(request), observer);
+  }
+
+  @Override
+  public void listFacts(ListFactsRequest request, StreamObserver<ListFactsResponse> observer) {
+    sendReadResult(node.listFacts(request), observer);
+  }
+
+  @Override
+  public void waitForRepairs(
+      WaitForRepairsRequest request, StreamObserver<RepairProgress> observer) {
+    sendReadResult(node.waitForRepairs(request, Context.current()::isCancelled), observer);
   }
 
   @Override

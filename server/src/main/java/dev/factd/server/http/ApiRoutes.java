@@ -72,7 +72,7 @@ final class ApiRoutes {
             "PUT",
             "/v1/subscriptions/",
             SUBSCRIBER,
-            List.of("prefix", "request_id"),
+            List.of("prefix", "include_values", "request_id"),
             this::subscribe),
         new Route(
             "DELETE", "/v1/subscriptions/", SUBSCRIBER, List.of("request_id"), this::unsubscribe),

@@ -1,5 +1,6 @@
 package dev.factd.server.http;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.factd.protocol.ErrorCode;
@@ -97,7 +98,12 @@ final class HttpCall implements AutoCloseable {
   <B extends Message.Builder> B mergeParameters(B builder) {
     for (FieldDescriptor field : builder.getDescriptorForType().getFields()) {
       String text = parameters.get(field.getName());
-      if (text != null) {
+      if (text != null && field.isRepeated()) {
+        for (String element : Splitter.on(',').split(text)) {
+          builder.addRepeatedField(
+              field, ProtoJsonParser.parseScalar(field, element, field.getName()));
+        }
+      } else if (text != null) {
         builder.setField(field, ProtoJsonParser.parseScalar(field, text, field.getName()));
       }
     }

@@ -1,6 +1,7 @@
 package dev.factd.server.http;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * reads only on demand, so the queue holds at most one read from the socket.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  private sealed interface Event {}
+  sealed interface Event {}
 
   /** A piece of a request's body. Every request ends with one that has {@code isLast}. */
   record BodyPart(ByteString bytes, boolean isLast) implements Event {}
@@ -107,6 +108,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!write.isSuccess()) {
       throw new IOException("cannot write the response", write.cause());
     }
+  }
+
+  /** Starts a read, because only a read detects that the client has closed the connection. */
+  Cancellation watchDisconnection() {
+    if (events.size() <= 1) {
+      channel.read();
+    }
+    return () -> events.contains(new EndOfInput());
   }
 
   void close() {

@@ -3,6 +3,7 @@ package dev.factd.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -85,6 +86,10 @@ final class HttpExchange {
 
   HttpHeaders getResponseHeaders() {
     return responseHeaders;
+  }
+
+  Cancellation watchDisconnection() {
+    return connection.watchDisconnection();
   }
 
   /** Returns the complete body, or throws. */

@@ -51,6 +51,7 @@ public final class HttpGateway {
     routes =
         Stream.of(
                 new ApiRoutes(node, responseBudget).getRoutes(),
+                new InspectionRoutes(node).getRoutes(),
                 new NoticeRoutes(config).getRoutes(),
                 new MonitoringRoutes(config, node).getRoutes())
             .flatMap(List::stream)

@@ -1,7 +1,10 @@
 package dev.factd.server.metrics;
 
+import dev.factd.protocol.Degradation;
+import dev.factd.protocol.DurationHistogram;
 import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.LookupStatistics;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.ShardStatus;
@@ -14,9 +17,15 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +72,11 @@ public final class MetricsExporter {
   private void addNode(NodeStatus status) {
     Tags tags = Tags.empty();
     addFlag("ready", tags, status.getIsReady(), "The node has caught up and reaches a majority");
+    addFlag(
+        "degraded",
+        tags,
+        status.getDegradation() != Degradation.DEGRADATION_NONE,
+        "The node is slow or isolated, and leads nothing");
     addGauge("revision", tags, status.getTopology().getRevision(), "Evidence revision");
     addGauge("evidence_records", tags, status.getEvidenceCount(), "Evidence records");
     addGauge("tombstones", tags, status.getTombstoneCount(), "Deleted records not yet swept");
@@ -71,6 +85,68 @@ public final class MetricsExporter {
     addCounter("write_hold_seconds", tags, status.getTotalHeldMs() / 1e3, "Total hold time");
     addReplica("root", status.getRoot());
     status.getShardsList().forEach(this::addShard);
+    addLookups(status.getLookups());
+    addHistogram(
+        "repair_duration_seconds",
+        status.getShardsList().stream()
+            .filter(ShardStatus::hasLeader)
+            .collect(
+                Collectors.toMap(
+                    shard -> Labels.of("shard", Integer.toString(shard.getShard())),
+                    shard -> shard.getLeader().getRepairTime())),
+        "Time from a write to the commit that repairs a fact");
+  }
+
+  private void addLookups(LookupStatistics lookups) {
+    Map.of(
+            "VALID",
+            lookups.getValidCount(),
+            "STALE",
+            lookups.getStaleCount(),
+            "FAILED",
+            lookups.getFailedCount(),
+            "NOT_FOUND",
+            lookups.getNotFoundCount(),
+            "REFUSED",
+            lookups.getRefusedCount())
+        .forEach(
+            (status, count) ->
+                addCounter("lookups", Tags.of("status", status), count, "Keys looked up"));
+    addHistogram(
+        "lookup_duration_seconds",
+        Map.of(Labels.EMPTY, lookups.getLatency()),
+        "Latency of lookups that did not wait for a repair");
+    addHistogram(
+        "stale_wait_seconds",
+        Map.of(Labels.EMPTY, lookups.getStaleWait()),
+        "Latency of lookups that waited for a repair");
+  }
+
+  private void addHistogram(
+      String name, Map<Labels, DurationHistogram> series, String description) {
+    HistogramSnapshot.Builder snapshot =
+        HistogramSnapshot.builder().name("factd_" + name).help(description);
+    series.forEach(
+        (labels, histogram) -> {
+          ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+          for (int index = 0; index < histogram.getBucketLimitsMicrosCount(); index++) {
+            buckets.bucket(
+                histogram.getBucketLimitsMicros(index) / 1e6, histogram.getBucketCounts(index));
+          }
+          buckets.bucket(
+              Double.POSITIVE_INFINITY,
+              histogram.getBucketCountsList().stream()
+                  .skip(histogram.getBucketLimitsMicrosCount())
+                  .reduce(0L, Long::sum));
+          snapshot.dataPoint(
+              HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                  .labels(labels)
+                  .classicHistogramBuckets(buckets.build())
+                  .sum(histogram.getSumMicros() / 1e6)
+                  .build());
+        });
+    Collector collector = snapshot::build;
+    registry.getPrometheusRegistry().register(collector);
   }
 
   private void addReplica(String group, ReplicaStatus replica) {
@@ -95,6 +171,19 @@ public final class MetricsExporter {
 
   private void addLeader(Tags tags, LeaderStatus leader) {
     addGauge("repair_backlog", tags, leader.getStaleCount(), "Facts that are not VALID");
+    addGauge(
+        "last_commit_age_seconds",
+        tags,
+        leader.getLastCommitAgeMs() / 1e3,
+        "Time since the last commit");
+    StallCause stallCause = StallCause.findCause(leader).orElse(null);
+    for (StallCause cause : StallCause.values()) {
+      addFlag(
+          "repairs_stalled",
+          tags.and("cause", cause.name()),
+          cause == stallCause,
+          "The shard has stale facts and commits none");
+    }
     addGauge("leases", tags, leader.getLeaseCount(), "Leases");
     addGauge(
         "undefined_input_facts",
@@ -115,7 +204,7 @@ public final class MetricsExporter {
 
   private void addFunction(Tags shardTags, FunctionStatus function) {
     Tags tags = shardTags.and("function", function.getFunction());
-    addGauge("stale_facts", tags, function.getStaleCount(), "Facts that are STALE");
+    addGauge("stale_facts", tags, function.getStaleCount(), "Facts that are STALE or FAILED");
     addGauge("failed_facts", tags, function.getFailedCount(), "Facts that are FAILED");
     addGauge("oldest_stale_seconds", tags, function.getOldestStaleMs() / 1e3, "Longest staleness");
     addGauge("workers", tags, function.getWorkerCount(), "Workers with the current version");
@@ -125,6 +214,16 @@ public final class MetricsExporter {
     Tags tags = shardTags.and("subscription", status.getName());
     addGauge("subscription_lag", tags, status.getLagCount(), "Commits after the cursor");
     addGauge("subscription_consumers", tags, status.getConsumerCount(), "Connected consumers");
+    addGauge(
+        "subscription_stalled_consumers",
+        tags,
+        status.getStalledConsumerCount(),
+        "Consumers that have stopped acknowledging");
+    addGauge(
+        "subscription_unacknowledged_seconds",
+        tags,
+        status.getUnacknowledgedMs() / 1e3,
+        "Time without an acknowledgement while a notice waits");
     addFlag("subscription_blocking", tags, status.getName().equals(blockingName), "Stops repairs");
   }
 

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +22,7 @@ final class MetricsExporterTest {
           functions { function: "say \\"hi\\"\\n" stale_count: 5 oldest_stale_ms: 250 }
           subscriptions { name: "audit" lag_count: 40 } } }
       shards { shard: 3 }
+      lookups { valid_count: 7 latency { bucket_limits_micros: 500 bucket_counts: [5, 2] } }
       """;
 
   @Test
@@ -30,6 +30,9 @@ final class MetricsExporterTest {
     assertThat(renderMetrics().lines())
         .contains(
             "factd_ready 1.0",
+            "factd_lookups_total{status=\"VALID\"} 7.0",
+            "factd_lookup_duration_seconds_bucket{le=\"5.0E-4\"} 5",
+            "factd_lookup_duration_seconds_bucket{le=\"+Inf\"} 7",
             "factd_write_hold_seconds_total 1.5",
             "factd_replica_applied_index{group=\"root\"} 9.0",
             "factd_outbox_bytes{shard=\"2\"} 70.0",
@@ -43,11 +46,13 @@ final class MetricsExporterTest {
   }
 
   @Test
-  void alertsUseExportedMetricsAndTheManualListsAll() throws IOException {
+  void alertsAndDashboardUseExportedMetricsAndTheManualListsAll() throws IOException {
     List<String> exportedNames = findMetricNames(renderMetrics());
-    assertThat(findMetricNames(Files.readString(Path.of("../packaging/alerts.yml"))))
-        .isNotEmpty()
-        .isSubsetOf(exportedNames);
+    for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
+      assertThat(findMetricNames(Files.readString(Path.of("../packaging", file))))
+          .isNotEmpty()
+          .isSubsetOf(exportedNames);
+    }
     assertThat(findMetricNames(Files.readString(Path.of("../docs/monitoring.md"))))
         .hasSameElementsAs(exportedNames);
   }
@@ -56,7 +61,7 @@ final class MetricsExporterTest {
     return Pattern.compile("factd_[a-z_]+")
         .matcher(text)
         .results()
-        .map(MatchResult::group)
+        .map(match -> match.group().replaceFirst("_(bucket|count|sum)$", ""))
         .toList();
   }
 

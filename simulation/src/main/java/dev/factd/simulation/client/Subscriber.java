@@ -118,7 +118,13 @@ public final class Subscriber {
       Invariant.P4_NOTICE_IS_DELIVERED.check(
           notice.getKey().startsWith(subscription.getPrefix()),
           () -> subscription + " received " + notice);
-      if (processedNotices.add(notice)) {
+      Invariant.P4_NOTICE_IS_DELIVERED.check(
+          notice.hasValue()
+              == (subscription.getIncludeValues()
+                  && !notice.getIsDeleted()
+                  && !notice.getIsWithdrawn()),
+          () -> subscription + " received " + notice);
+      if (processedNotices.add(notice.toBuilder().clearValue().clearInputs().build())) {
         onNotice.accept(notice);
       }
     }

@@ -143,6 +143,7 @@ public final class Workload {
         SubscribeRequest.newBuilder()
             .setName(name)
             .setPrefix(random.nextBoolean() ? "" : scheduler.drawElement(RandomGraph.FACT_PREFIXES))
+            .setIncludeValues(name.hashCode() % 2 == 0)
             .build();
     WriteRequest.Builder marker = WriteRequest.newBuilder().addChanges(Writer.createPut(name, 0));
     if (isActive) {

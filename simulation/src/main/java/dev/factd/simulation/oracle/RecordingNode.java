@@ -27,12 +27,15 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -45,6 +48,7 @@ import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteOutcome;
@@ -288,7 +292,15 @@ public final class RecordingNode implements NodeApi {
   private void recordNotices(ConsumeResponse response) {
     for (NoticeBatch batch : response.getBatchesList()) {
       long previousVersion = 0;
-      for (Notice notice : batch.getNoticesList()) {
+      for (Notice delivered : batch.getNoticesList()) {
+        if (delivered.hasValue()) {
+          history.factValues.add(
+              new History.FactValue(
+                  delivered.getKey(),
+                  delivered.getVersion(),
+                  Values.decodeValue(delivered.getValue())));
+        }
+        Notice notice = delivered.toBuilder().clearValue().clearInputs().build();
         Notice earlier = history.getNotices(notice.getKey()).put(notice.getVersion(), notice);
         history.checkInvariant(
             P4_NOTICE_IS_DELIVERED,
@@ -303,6 +315,17 @@ public final class RecordingNode implements NodeApi {
         history.recordVersion(notice.getKey(), notice.getVersion(), FactStatus.FACT_STATUS_VALID);
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request) {
+    return observeCall(request, node.listFacts(request), _ -> {});
+  }
+
+  @Override
+  public CompletableFuture<RepairProgress> waitForRepairs(
+      WaitForRepairsRequest request, Cancellation cancellation) {
+    return observeCall(request, node.waitForRepairs(request, cancellation), _ -> {});
   }
 
   @Override

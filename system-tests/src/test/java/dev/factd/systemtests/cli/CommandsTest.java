@@ -129,7 +129,7 @@ class CommandsTest {
   void namesAMissingWorkerVersion() throws IOException {
     runOk("define u/a upgraded old");
     waitForFact("u/a");
-    runOk("function set-version upgraded 2");
+    runOk("function set-version upgraded 2 --force");
     JsonNode stale =
         run("lookup u/a --stale-value --json").assertStatus(ExitStatus.NOT_VALID).parseJson();
     assertThat(stale.has("value")).isFalse();

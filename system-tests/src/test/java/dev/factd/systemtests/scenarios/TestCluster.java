@@ -52,6 +52,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster cluster =
         new TestCluster(
             LocalCluster.builder(directory)
+                .setHttpEnabled(true)
                 .setNodeCount(nodeCount)
                 .addServerArguments(serverArguments)
                 .start());

@@ -1,0 +1,177 @@
+package dev.factd.core.inspect;
+
+import com.google.common.collect.Iterables;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderLog;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.Pages;
+import dev.factd.protocol.FactGroup;
+import dev.factd.protocol.FactGroups;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListedFact;
+import dev.factd.protocol.RepairState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Answers one page of a listing from one shard. Cursors are hash tags. Runs on the shard loop. */
+final class FactLister {
+  private static final int CANDIDATE_COUNT = 4096;
+  private static final int MAX_WAITS_FOR_COUNT = 8;
+
+  // Counts toward a page's size for each record that is read, which bounds the time of a page.
+  private static final int RECORD_COST_BYTES = 2048;
+
+  private static final Pattern INHERITED_FAILURE_PREFIX = Pattern.compile("^input .+? failed: ");
+
+  private final EvidenceTable evidence;
+  private final FactStore store;
+  private final LeaderLog log;
+  private final RepairView repairs;
+
+  // The candidates of the last listing of dependents, as ascending unsigned tags.
+  private long dependencyHash;
+  private long[] dependentTags = {};
+
+  FactLister(EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs) {
+    this.evidence = evidence;
+    this.store = store;
+    this.log = log;
+    this.repairs = repairs;
+  }
+
+  ListFactsResponse listPage(ListFactsRequest request) {
+    LongArrayList hashes = new LongArrayList();
+    long keyHash = request.hasDependsOn() ? InputRef.of(request.getDependsOn()).getHash() : 0;
+    // Until a new leader has built its reverse index, every record is a candidate.
+    boolean usesIndex = keyHash != 0 && repairs.hasProcessedRevision(0);
+    long pageEnd =
+        usesIndex
+            ? collectDependents(keyHash, request.getCursor(), hashes)
+            : store.getTable().collectPage(request.getCursor(), CANDIDATE_COUNT, hashes);
+    if (!matchesStatus(request, FactStatus.FACT_STATUS_VALID)
+        && repairs.hasProcessedRevision(evidence.getRevision())) {
+      hashes.removeIf((long hash) -> repairs.findRepair(hash) == null);
+    }
+    ClosureMatcher matcher = new ClosureMatcher(store.getSegments(), hash -> hash == keyHash);
+    Predicate<FactRecord> filter =
+        record ->
+            record.getKeyText().startsWith(request.getPrefix())
+                && (request.getFunction().isEmpty()
+                    || request.getFunction().equals(record.getFunction()))
+                && record.getHash() != keyHash
+                && (keyHash == 0
+                    || (usesIndex
+                        ? matcher.matchesCandidate(record)
+                        : matcher.matchesCommit(record)));
+    ListFactsResponse.Builder page = ListFactsResponse.newBuilder();
+    page.setNextCursor(
+        Pages.visitPage(
+            hashes, pageEnd, hash -> RECORD_COST_BYTES + addFact(hash, filter, request, page)));
+    FactGroups groups = new FactGroups();
+    page.getFactsList().forEach(fact -> groups.addGroup(createGroup(fact)));
+    return (request.getOmitFacts() ? page.clearFacts() : page)
+        .addAllGroups(groups.getGroups())
+        .build();
+  }
+
+  private long collectDependents(long keyHash, long cursor, LongArrayList output) {
+    if (cursor == 0 || keyHash != dependencyHash) {
+      dependencyHash = keyHash;
+      dependentTags =
+          repairs
+              .findDependentTags(keyHash)
+              .intStream()
+              .mapToLong(Integer::toUnsignedLong)
+              .sorted()
+              .toArray();
+    }
+    int index = Arrays.binarySearch(dependentTags, cursor);
+    index = index < 0 ? -index - 1 : index;
+    for (long previousTag = -1;
+        index < dependentTags.length;
+        previousTag = dependentTags[index++]) {
+      if (dependentTags[index] != previousTag) {
+        if (output.size() >= Pages.PAGE_SIZE) {
+          return dependentTags[index];
+        }
+        store.getTable().collectByTag((int) dependentTags[index], output);
+      }
+    }
+    return 0;
+  }
+
+  private static boolean matchesStatus(ListFactsRequest request, FactStatus status) {
+    return request.getStatusesCount() == 0 || request.getStatusesList().contains(status);
+  }
+
+  /** Returns the number of bytes that it added to {@code page}. */
+  private int addFact(
+      long hash,
+      Predicate<FactRecord> filter,
+      ListFactsRequest request,
+      ListFactsResponse.Builder page) {
+    repairs.applyDefinitionChange(hash);
+    FactRecord record = store.get(hash);
+    if (record == null
+        || (log.isPending(hash) && log.getLatest(hash) == null)
+        || !filter.test(record)) {
+      return 0;
+    }
+    ListedFact fact = describeFact(record);
+    if (!matchesStatus(request, fact.getStatus())) {
+      return 0;
+    }
+    page.addFacts(fact);
+    return fact.getSerializedSize();
+  }
+
+  private ListedFact describeFact(FactRecord record) {
+    ListedFact.Builder fact =
+        ListedFact.newBuilder()
+            .setKeyBytes(record.getKey())
+            .setFunction(record.getFunction())
+            .setVersion(record.getVersion());
+    if (store.isCurrent(record)) {
+      return fact.setStatus(FactStatus.FACT_STATUS_VALID).build();
+    }
+    fact.setStatus(FactStatus.FACT_STATUS_STALE).setRepairState(RepairState.REPAIR_STATE_QUEUED);
+    RepairView.Repair repair = repairs.findRepair(record.getHash());
+    if (repair != null) {
+      fact.setRepairState(repair.state())
+          .addAllWaitsFor(Iterables.limit(repair.waitsFor(), MAX_WAITS_FOR_COUNT));
+      if (repair.failure() != null) {
+        fact.setStatus(FactStatus.FACT_STATUS_FAILED).setFailureMessage(repair.failure());
+      }
+    }
+    return fact.build();
+  }
+
+  private static FactGroup createGroup(ListedFact fact) {
+    FactGroup.Builder group =
+        FactGroup.newBuilder()
+            .setFunction(fact.getFunction())
+            .setStatus(fact.getStatus())
+            .setCount(1)
+            .setExampleKey(fact.getKey());
+    if (fact.getStatus() == FactStatus.FACT_STATUS_FAILED) {
+      return group
+          .setCause(INHERITED_FAILURE_PREFIX.matcher(fact.getFailureMessage()).replaceFirst(""))
+          .build();
+    }
+    return group
+        .setRepairState(fact.getRepairState())
+        .setCause(
+            switch (fact.getRepairState()) {
+              case REPAIR_STATE_NO_WORKER, REPAIR_STATE_INPUT_UNDEFINED, REPAIR_STATE_OUTBOX_FULL ->
+                  String.join(", ", fact.getWaitsForList());
+              default -> "";
+            })
+        .build();
+  }
+}

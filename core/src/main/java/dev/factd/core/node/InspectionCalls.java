@@ -1,0 +1,190 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.Requests;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
+import dev.factd.core.wire.InspectionRequest;
+import dev.factd.core.wire.ProgressQuery;
+import dev.factd.core.wire.ShardProgress;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.FactGroups;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.WaitForRepairsRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Lists facts and follows repairs across all shards. Thread-safe. */
+final class InspectionCalls {
+  // A listing's page ends at this size or time, whichever comes first.
+  private static final int PAGE_FACT_COUNT = 1000;
+  private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  // A fact stays FAILED until its shard learns that a failed input has been repaired. Failures
+  // therefore end a wait only once no shard's counts have changed for this long.
+  private static final long FAILURE_DEBOUNCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Member member;
+  private final ClusterCalls calls;
+
+  InspectionCalls(Member member, ClusterCalls calls) {
+    this.member = member;
+    this.calls = calls;
+  }
+
+  /** A cursor has the shard in its high 32 bits, and that shard's cursor in the rest. */
+  CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request) {
+    Requests.checkPrefix("prefix", request.getPrefix());
+    Requests.checkPrefix("function", request.getFunction());
+    Requests.checkInputs(request.hasDependsOn() ? List.of(request.getDependsOn()) : List.of());
+    Requests.checkLimit("the number of statuses", request.getStatusesCount(), 3);
+    Requests.require(
+        Set.of(
+                FactStatus.FACT_STATUS_VALID,
+                FactStatus.FACT_STATUS_STALE,
+                FactStatus.FACT_STATUS_FAILED)
+            .containsAll(request.getStatusesList()),
+        "a status must be VALID, STALE or FAILED");
+    return calls.callAfterBarrier(
+        () -> {
+          Requests.checkLimit(
+              "cursor", request.getCursor(), member.getShardCount() * LongTable.TAG_LIMIT - 1);
+          return fillPage(
+              request,
+              ListFactsResponse.newBuilder().setNextCursor(request.getCursor()),
+              new FactGroups(),
+              member.loop.getNanoTime() + PAGE_NANOS);
+        });
+  }
+
+  private CompletableFuture<ListFactsResponse> fillPage(
+      ListFactsRequest request,
+      ListFactsResponse.Builder page,
+      FactGroups groups,
+      long deadlineNanos) {
+    int shard = (int) (page.getNextCursor() / LongTable.TAG_LIMIT);
+    InspectionRequest.Builder part =
+        InspectionRequest.newBuilder()
+            .setList(request.toBuilder().setCursor(page.getNextCursor() % LongTable.TAG_LIMIT));
+    return member
+        .calls
+        .call(shard, ShardRequest.newBuilder().setInspection(part))
+        .thenApply(ShardReply::getList)
+        .thenCompose(
+            reply -> {
+              reply.getGroupsList().forEach(groups::addGroup);
+              int nextShard =
+                  reply.getNextCursor() == 0 ? (shard + 1) % member.getShardCount() : shard;
+              page.addAllFacts(reply.getFactsList())
+                  .setNextCursor(nextShard * LongTable.TAG_LIMIT + reply.getNextCursor());
+              return page.getNextCursor() == 0
+                      || page.getFactsCount() >= PAGE_FACT_COUNT
+                      || member.loop.getNanoTime() - deadlineNanos >= 0
+                  ? CompletableFuture.completedFuture(page.addAllGroups(groups.getGroups()).build())
+                  : fillPage(request, page, groups, deadlineNanos);
+            });
+  }
+
+  CompletableFuture<RepairProgress> waitForRepairs(
+      WaitForRepairsRequest request, Cancellation cancellation) {
+    Requests.require(request.getRevision() != 0, "revision is 0");
+    Requests.checkLimit(
+        "wait_ms", Integer.toUnsignedLong(request.getWaitMs()), Limits.MAX_WAIT_MILLIS);
+    Requests.checkBatch("keys", request.getKeysCount(), request);
+    for (InputKey key : request.getKeysList()) {
+      Requests.checkKey("key", key.getKey());
+      Requests.require(key.getKind() != KeyKind.UNRECOGNIZED, "a key has an unknown kind");
+    }
+    long startNanos = member.loop.getNanoTime();
+    return calls
+        .readAfterBarrier(() -> createQuery(request))
+        .thenCompose(
+            query -> {
+              Wait wait =
+                  new Wait(
+                      InspectionRequest.newBuilder().setProgress(query).build(),
+                      startNanos,
+                      TimeUnit.MILLISECONDS.toNanos(request.getWaitMs()),
+                      cancellation,
+                      new CompletableFuture<>());
+              pollShards(wait);
+              return wait.result();
+            });
+  }
+
+  private record Wait(
+      InspectionRequest request,
+      long startNanos,
+      long timeoutNanos,
+      Cancellation cancellation,
+      CompletableFuture<RepairProgress> result) {}
+
+  private ProgressQuery createQuery(WaitForRepairsRequest request) {
+    Requests.checkLimit("revision", request.getRevision(), member.getEvidence().getRevision());
+    long[] hashes =
+        request.getKeysCount() == 0
+            ? member.revisions.findChangedHashes(request.getRevision())
+            : request.getKeysList().stream()
+                .mapToLong(key -> KeyHash.of(key.getKindValue(), key.getKey()))
+                .toArray();
+    ProgressQuery.Builder query = ProgressQuery.newBuilder().setRevision(request.getRevision());
+    return (hashes == null
+            ? query.setAreKeysUnknown(true)
+            : query.addAllKeyHashes(LongArrayList.wrap(hashes)))
+        .build();
+  }
+
+  private void pollShards(Wait wait) {
+    var _ =
+        calls
+            .callAllShards(ShardRequest.newBuilder().setInspection(wait.request()).build())
+            .whenComplete(
+                (replies, error) -> {
+                  if (error != null) {
+                    wait.result().completeExceptionally(error);
+                  } else {
+                    receiveProgress(wait, replies.stream().map(ShardReply::getProgress).toList());
+                  }
+                });
+  }
+
+  private void receiveProgress(Wait wait, List<ShardProgress> parts) {
+    RepairProgress.Builder total = RepairProgress.newBuilder();
+    for (ShardProgress part : parts) {
+      total
+          .setStaleCount(total.getStaleCount() + part.getProgress().getStaleCount())
+          .setFailedCount(total.getFailedCount() + part.getProgress().getFailedCount())
+          .setIsScanning(total.getIsScanning() || part.getProgress().getIsScanning());
+    }
+    boolean hasStaleFacts = total.getIsScanning() || total.getStaleCount() > 0;
+    total.setIsDone(
+        !hasStaleFacts
+            && (total.getFailedCount() == 0
+                || parts.stream()
+                    .allMatch(part -> part.getUnchangedNanos() >= FAILURE_DEBOUNCE_NANOS)));
+    long elapsedNanos = member.loop.getNanoTime() - wait.startNanos();
+    if (total.getIsDone()
+        || elapsedNanos >= wait.timeoutNanos()
+        || wait.cancellation().isCancelled()) {
+      wait.result().complete(total.build());
+    } else {
+      long intervalNanos =
+          Math.clamp(elapsedNanos / 8, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
+      member.loop.schedule(
+          Math.min(intervalNanos, wait.timeoutNanos() - elapsedNanos), () -> pollShards(wait));
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.factd.core.notice;
+
+import dev.factd.core.fact.Outbox;
+import dev.factd.core.log.LeaderLog;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.SubscriptionStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The delivery of one subscription in one shard: its consumer, and what that consumer has not yet
+ * acknowledged. Runs on the shard loop.
+ */
+final class NoticeFeed {
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record SentBatch(long lastVersion, int byteCount) {}
+
+  private final int shard;
+  private final Outbox.Subscription subscription;
+  private final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
+
+  // The consumers that exceeded the timeout, and have acknowledged nothing since.
+  private final Set<ConsumerSession> stalledConsumers = new HashSet<>();
+  private List<ConsumerSession> consumers = List.of();
+  private @Nullable ConsumerSession consumer;
+
+  // Invariant: the durable cursor <= loggedVersion <= acknowledgedVersion <= sentVersion.
+  private long loggedVersion;
+  private long acknowledgedVersion;
+  private long sentVersion;
+  private long unacknowledgedBytes;
+
+  // The next batch has a matching notice, and there is no consumer.
+  private boolean needsConsumer;
+
+  // A matching notice has waited since progressNanos, with no acknowledgement.
+  private boolean hasWaitingNotice;
+  private long progressNanos;
+  private long assignedNanos;
+
+  NoticeFeed(int shard, Outbox.Subscription subscription, long now) {
+    this.shard = shard;
+    this.subscription = subscription;
+    assignedNanos = now;
+    loggedVersion = subscription.cursor();
+    acknowledgedVersion = loggedVersion;
+    sentVersion = loggedVersion;
+  }
+
+  /** One log entry may delete a subscription and create another with the same name. */
+  boolean isFeedOf(Outbox.Subscription stored) {
+    return stored.cursor() <= loggedVersion
+        && stored.hasOptions(subscription.prefix(), subscription.includesValues());
+  }
+
+  void setConsumers(List<ConsumerSession> sessions, long now) {
+    consumers = sessions;
+    stalledConsumers.retainAll(sessions);
+    assignConsumer(now);
+  }
+
+  /** Moves the shard to another consumer if the present one has stopped acknowledging. */
+  void checkTimeout(long now) {
+    if (consumer != null
+        && Math.min(getUnacknowledgedNanos(now), now - assignedNanos)
+            > ACKNOWLEDGEMENT_TIMEOUT_NANOS
+        && stalledConsumers.add(consumer)) {
+      assignConsumer(now);
+    }
+  }
+
+  /** Consumers share the shards. If all have stalled, the shard stays where it is. */
+  private void assignConsumer(long now) {
+    List<ConsumerSession> candidates =
+        consumers.stream().filter(session -> !stalledConsumers.contains(session)).toList();
+    if (candidates.isEmpty()) {
+      candidates = consumer != null && consumers.contains(consumer) ? List.of(consumer) : consumers;
+    }
+    ConsumerSession next = candidates.isEmpty() ? null : candidates.get(shard % candidates.size());
+    if (next != consumer) {
+      consumer = next;
+      assignedNanos = now;
+      sentVersion = acknowledgedVersion;
+      unacknowledged.clear();
+      unacknowledgedBytes = 0;
+      needsConsumer = false;
+    }
+  }
+
+  /** An earlier consumer's acknowledgement counts too, because it has processed those notices. */
+  void acknowledge(ConsumerSession session, long version, long now) {
+    while (!unacknowledged.isEmpty() && unacknowledged.element().lastVersion() <= version) {
+      unacknowledgedBytes -= unacknowledged.remove().byteCount();
+    }
+    if (version > acknowledgedVersion) {
+      acknowledgedVersion = version;
+      sentVersion = Math.max(sentVersion, version);
+      needsConsumer = false;
+      hasWaitingNotice = !unacknowledged.isEmpty();
+      progressNanos = now;
+    }
+    if (session.advanceAcknowledgement(shard, version) && stalledConsumers.remove(session)) {
+      assignConsumer(now);
+    }
+  }
+
+  boolean canSend(long lastVersion, long windowBytes) {
+    return !needsConsumer && sentVersion < lastVersion && unacknowledgedBytes < windowBytes;
+  }
+
+  /** Reads about {@code maxBytes} of stored batches, and sends their matching notices together. */
+  void sendBatches(
+      LongFunction<NoticeBatch> batchAfter,
+      long lastVersion,
+      int maxBytes,
+      long maxDelayNanos,
+      long now) {
+    NoticeBatch.Builder batch =
+        NoticeBatch.newBuilder().setShard(shard).setLastVersion(sentVersion);
+    for (int readBytes = 0; readBytes < maxBytes && batch.getLastVersion() < lastVersion; ) {
+      NoticeBatch stored = batchAfter.apply(batch.getLastVersion());
+      readBytes += stored.getSerializedSize();
+      List<Notice> notices = selectNotices(stored);
+      if (!notices.isEmpty() && !hasWaitingNotice) {
+        hasWaitingNotice = true;
+        progressNanos = now;
+      }
+      needsConsumer = consumer == null && !notices.isEmpty();
+      if (needsConsumer) {
+        break;
+      }
+      batch.addAllNotices(notices).setLastVersion(stored.getLastVersion());
+    }
+    sentVersion = batch.getLastVersion();
+    if (consumer != null && batch.getNoticesCount() > 0) {
+      ConsumeResponse response = ConsumeResponse.newBuilder().addBatches(batch).build();
+      unacknowledged.add(new SentBatch(sentVersion, response.getSerializedSize()));
+      unacknowledgedBytes += response.getSerializedSize();
+      consumer.sink.sendDeferrableResponse(response, maxDelayNanos);
+    }
+  }
+
+  private List<Notice> selectNotices(NoticeBatch stored) {
+    List<Notice> selected = new ArrayList<>();
+    for (Notice notice : stored.getNoticesList()) {
+      if (subscription.prefix().isEmpty() || notice.getKey().startsWith(subscription.prefix())) {
+        selected.add(
+            notice.hasValue() && !subscription.includesValues()
+                ? notice.toBuilder().clearValue().clearInputs().build()
+                : notice);
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * Logs the cursor if it has advanced, over acknowledged notices or those that the prefix skips.
+   */
+  void logCursor(LeaderLog log) {
+    if (unacknowledged.isEmpty()) {
+      acknowledgedVersion = sentVersion;
+    }
+    if (acknowledgedVersion > loggedVersion) {
+      loggedVersion = acknowledgedVersion;
+      log.openEntry().advanceCursor(subscription.name(), loggedVersion);
+    }
+  }
+
+  boolean hasConsumer() {
+    return consumer != null;
+  }
+
+  long getNanosWithoutConsumer(long now) {
+    return consumer == null ? now - assignedNanos : 0;
+  }
+
+  private long getUnacknowledgedNanos(long now) {
+    return hasWaitingNotice ? now - progressNanos : 0;
+  }
+
+  void fillStatus(SubscriptionStatus.Builder status, long now) {
+    status
+        .setConsumerCount(consumers.size())
+        .setStalledConsumerCount(stalledConsumers.size())
+        .setUnacknowledgedMs(TimeUnit.NANOSECONDS.toMillis(getUnacknowledgedNanos(now)));
+  }
+}

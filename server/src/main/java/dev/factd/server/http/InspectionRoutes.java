@@ -1,0 +1,62 @@
+package dev.factd.server.http;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.WaitForRepairsRequest;
+import dev.factd.server.security.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The resources that list facts and wait for repairs. Thread-safe. */
+final class InspectionRoutes {
+  private static final List<String> LIST_PARAMETERS =
+      List.of("statuses", "function", "prefix", "cursor", "omit_facts");
+
+  private final NodeApi node;
+
+  InspectionRoutes(NodeApi node) {
+    this.node = node;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        new Route(
+            "GET",
+            "/v1/list",
+            Role.READER,
+            LIST_PARAMETERS,
+            call -> listFacts(call, ListFactsRequest.newBuilder())),
+        new Route(
+            "GET",
+            "/v1/dependents/",
+            Role.READER,
+            Stream.concat(LIST_PARAMETERS.stream(), Stream.of("kind")).toList(),
+            this::listDependents),
+        new Route(
+            "GET",
+            "/v1/repairs",
+            Role.READER,
+            List.of("revision", "wait_ms"),
+            this::waitForRepairs));
+  }
+
+  private void listDependents(HttpCall call) throws IOException {
+    listFacts(
+        call,
+        ListFactsRequest.newBuilder()
+            .setDependsOn(call.mergeParameters(InputKey.newBuilder().setKey(call.getKey()))));
+  }
+
+  private void listFacts(HttpCall call, ListFactsRequest.Builder request) throws IOException {
+    call.sendJson(200, node.listFacts(call.mergeParameters(request).build()).join());
+  }
+
+  private void waitForRepairs(HttpCall call) throws IOException {
+    WaitForRepairsRequest request =
+        call.mergeParameters(WaitForRepairsRequest.newBuilder()).build();
+    call.sendJson(
+        200, node.waitForRepairs(request, call.getExchange().watchDisconnection()).join());
+  }
+}

@@ -1,0 +1,157 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.Acknowledgement;
+import dev.factd.protocol.ConsumeRequest;
+import dev.factd.protocol.ConsumeResponse;
+import dev.factd.protocol.ConsumerHello;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.protocol.VersionedKey;
+import dev.factd.simulation.client.ClientStream;
+import dev.factd.simulation.client.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.Test;
+
+class NoticeDeliveryTest {
+  /** One stream to the leader of shard 0, which acknowledges only on request. */
+  private static final class ManualConsumer {
+    final List<Notice> notices = new ArrayList<>();
+    private final ClientStream<ConsumeRequest, ConsumeResponse> stream;
+
+    ManualConsumer(TestCluster context, String subscription, long id) {
+      stream =
+          new ClientStream<>(
+              context.cluster,
+              SHARD_LEADER,
+              NodeApi::openConsumeSession,
+              response ->
+                  response
+                      .getBatchesList()
+                      .forEach(batch -> notices.addAll(batch.getNoticesList())));
+      stream.sendRequest(
+          ConsumeRequest.newBuilder()
+              .setHello(ConsumerHello.newBuilder().setSubscription(subscription).setConsumerId(id))
+              .build());
+    }
+
+    void acknowledge(int noticeIndex) {
+      stream.sendRequest(
+          ConsumeRequest.newBuilder()
+              .addAcknowledgements(
+                  Acknowledgement.newBuilder().setVersion(notices.get(noticeIndex).getVersion()))
+              .build());
+    }
+  }
+
+  private static SubscribeRequest subscribe(
+      TestCluster context, String name, boolean includesValues) {
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder().setName(name).setIncludeValues(includesValues).build();
+    context.waitFor(context.getApi(0).subscribe(request));
+    return request;
+  }
+
+  private static SubscriptionStatus getCacheStatus(TestCluster context) {
+    return context.getStatus(SHARD_LEADER).getShards(0).getLeader().getSubscriptions(1);
+  }
+
+  @SeededTest
+  void consumerLosesItsShardUntilItMakesProgressAgain(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      subscribe(context, "cache", false);
+      ManualConsumer first = new ManualConsumer(context, "cache", 1);
+      ManualConsumer second = new ManualConsumer(context, "cache", 2);
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.putEvidence("rate", 2);
+      context.waitUntil(() -> first.notices.size() == 2);
+
+      // A repeated acknowledgement is no progress.
+      for (int count = 0; count < 5; count++) {
+        first.acknowledge(0);
+        context.runFor(5_000);
+      }
+      assertThat(second.notices).isEmpty();
+      assertThat(getCacheStatus(context).getUnacknowledgedMs()).isGreaterThan(24_000);
+      context.runFor(6_000);
+      assertThat(second.notices).containsExactly(first.notices.get(1));
+
+      second.acknowledge(0);
+      first.acknowledge(0);
+      context.runFor(500);
+      assertThat(getCacheStatus(context).getUnacknowledgedMs()).isZero();
+      assertThat(getCacheStatus(context).getStalledConsumerCount()).isOne();
+
+      first.acknowledge(1);
+      context.runFor(500);
+      context.putEvidence("rate", 3);
+      context.waitUntil(() -> first.notices.size() == 3);
+      assertThat(second.notices).hasSize(1);
+    }
+  }
+
+  @Test
+  void manySubscriptionsShareOneWindowAndLoseNoNotice() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<ManualConsumer> consumers = new ArrayList<>();
+      for (int index = 0; index < 1000; index++) {
+        subscribe(context, "name" + index, false);
+        consumers.add(new ManualConsumer(context, "name" + index, index));
+      }
+      context.runFor(200);
+      context.startWorker();
+      for (int index = 0; index < 100; index++) {
+        context.defineFact("k".repeat(1000) + index);
+      }
+      context.catalog.getFactKeys().forEach(context::waitUntilValid);
+      context.runFor(1_000);
+      // A share of 32 MiB holds 33 of these notices, and one more send may exceed it.
+      assertThat(consumers)
+          .allSatisfy(consumer -> assertThat(consumer.notices).hasSizeBetween(32, 99));
+
+      for (int round = 0; round < 4; round++) {
+        consumers.forEach(consumer -> consumer.acknowledge(consumer.notices.size() - 1));
+        context.runFor(1_000);
+      }
+      assertThat(consumers).allSatisfy(consumer -> assertThat(consumer.notices).hasSize(100));
+    }
+  }
+
+  @SeededTest
+  void subscriptionWithValuesGetsEveryValueThroughAnElection(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      SubscribeRequest request = subscribe(context, "values", true);
+      assertThatThrownBy(() -> subscribe(context, "values", false))
+          .hasMessageContaining("include_values true");
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      List<Tuple> expected = new ArrayList<>();
+      for (int rate = 2; rate < 5; rate++) {
+        context.electLeader(SHARD_GROUP, rate % 3);
+        long rateVersion = context.putEvidence("rate", rate).getVersion();
+        expected.add(
+            Tuple.tuple(
+                context.waitUntilValid("quote").getValue(),
+                List.of(VersionedKey.newBuilder().setKey("rate").setVersion(rateVersion).build())));
+      }
+
+      List<Notice> notices = new ArrayList<>();
+      new Subscriber(context.cluster, request, 0, 1, notices::add);
+      context.waitUntil(() -> notices.size() == 4);
+      assertThat(notices.subList(1, 4))
+          .extracting(Notice::getValue, Notice::getInputsList)
+          .isEqualTo(expected);
+    }
+  }
+}
