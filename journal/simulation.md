@@ -141,3 +141,17 @@ the fact. The bug needs that entry to be lost with its leader, and a scan before
 | Log the root rows in each page's hash range | Not built. It needs no wait, but each shard's scan would read the rows of all shards. |
 | Wait until `StaleFinder` has processed the revision | Not built. A scan would wait for every storm, and for a new leader's whole index. |
 | **Wait only until it has passed the earlier deletes and redefinitions** | Chosen. It also replaces the check of each page's own facts. |
+
+## Lasting faults and large graphs
+
+Seeds demanded progress only after all faults had healed, and had at most 44 facts. So 1.2 million seeds passed while one
+cut link stopped every repair on real machines. Each seed now ends with a storm under one fault that stays, and every 50th
+has 1,000 to 6,000 facts.
+
+| Run | Finding |
+| --- | --- |
+| 300 seeds, before the relay and the new engine | One seed's write got no response in 90 s with a cut link. One large graph kept 24 facts unrepaired for 90 s beside broken workers. |
+| Expected: most seeds with a cut link would stall | Only 1 of about 60 did. The likely reason, not verified: the simulated Raft has no pre-votes, so a node that misses its leader deposes it, and leaderships move until work gets through. `factd verify` is the stronger test of this fault. |
+| 4,000 seeds | One false P5 violation. A node that could not reach one of two voters forwarded a lookup to the other, which reached both. The oracle took a cut link for a partition; it now also requires that no third node connects the two. |
+| The 150 fixed seeds | Commits whose value the oracle could not check rose to 1.5%, above the test's limit of 1%: one unresolved version affects hundreds of facts in a large graph. The oracle now excludes the value of a single put that was reported as overwritten. Treating a delete that was not reported as overwritten as the winner was wrong, because a delete of an absent record is never reported. |
+| 3,000 seeds | One large graph missed the 90 s limit while still making progress: its functions needed 300 s, on one worker with one lease for each shard. In a large graph, only 2% of the facts may now be slow. |

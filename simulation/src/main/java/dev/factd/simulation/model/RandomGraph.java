@@ -108,7 +108,7 @@ public final class RandomGraph {
             scheduler.drawElement(FUNCTIONS),
             steps,
             scheduler.drawBoolean(0.3) ? 2 : Integer.MAX_VALUE,
-            scheduler.drawLogUniform(100 * MICROSECOND, maxComputeNanos));
+            drawComputeNanos());
     List<Key> hints = new ArrayList<>();
     if (scheduler.drawBoolean(0.4)) {
       steps.stream().map(Program.Step::key).distinct().forEach(hints::add);
@@ -121,6 +121,13 @@ public final class RandomGraph {
             "program %s of %s: %s hints=%s"
                 .formatted(definition.getParameters().toStringUtf8(), factKey, program, hints));
     return definition;
+  }
+
+  /** A large graph has few slow facts, so that one slot can repair it within a step's timeout. */
+  private long drawComputeNanos() {
+    boolean mayBeSlow = shape != Shape.LARGE || scheduler.drawBoolean(0.02);
+    return scheduler.drawLogUniform(
+        100 * MICROSECOND, mayBeSlow ? maxComputeNanos : 2 * MILLISECOND);
   }
 
   private Program.Step drawStep(int factIndex) {
