@@ -7,10 +7,13 @@ import java.util.List;
  * have the position {@link LogPosition#EMPTY}.
  *
  * @param targetVoters the voters of a change that may have committed since, or empty
+ * @param replicaCount the number of voters that the group is meant to have
  */
-public record CommittedMembers(Members members, LogPosition position, List<Integer> targetVoters) {
+public record CommittedMembers(
+    Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
+  /** Replica counts are odd, so an even number of voters includes one that is being replaced. */
   public CommittedMembers(Members members, LogPosition position) {
-    this(members, position, List.of());
+    this(members, position, List.of(), (members.voters().size() - 1) | 1);
   }
 
   public static CommittedMembers createFounding(Members members) {

@@ -25,9 +25,16 @@ public interface StateMachine {
 
   /**
    * The replica has rejoined: it has applied the last index that a confirmed leader had after this
-   * replica was opened. Called once.
+   * replica was opened. Called once, and once more after each {@link #startEpoch}.
    */
   void onCaughtUp();
+
+  /**
+   * This replica is the first leader after an operator's recovery, which may have lost committed
+   * entries. The state machine moves its counters to {@code epoch}. Its state then becomes the
+   * snapshot at log index {@code epoch}, which every replica loads. See {@link RecoveryEpoch}.
+   */
+  default void startEpoch(long epoch) {}
 
   /** Captures the state after the entries applied so far. At most one capture is open at a time. */
   Snapshot captureSnapshot();

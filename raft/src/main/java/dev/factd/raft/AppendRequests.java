@@ -15,7 +15,8 @@ final class AppendRequests {
 
   /**
    * Returns {@code request} without its entries through {@code appliedIndex}. These are committed,
-   * so the follower's equal the leader's.
+   * so the follower's equal the leader's, unless a recovery has lost them. The follower then
+   * rejects the result, until the snapshot of the recovery epoch replaces its state.
    *
    * @param localTerms returns the term of the follower's entry, or 0 if it is compacted
    */
@@ -34,9 +35,7 @@ final class AppendRequests {
       // Every log matches at index 0.
       return result.setPrevLogIndex(0).setPrevLogTerm(0).clearData().build();
     }
-    if (localTerm != term) {
-      return request;
-    }
+
     long skippedBytes = entries.stream().limit(skipCount).mapToLong(EntryMeta::getDataLen).sum();
     return result
         .setPrevLogIndex(index)

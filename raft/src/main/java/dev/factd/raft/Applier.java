@@ -11,12 +11,14 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.raft.rpc.Peers;
 import dev.factd.raft.storage.SnapshotFileReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns SOFAJRaft's callbacks into calls to {@link Delivery}. Runs on its FSMCaller thread. */
@@ -31,6 +33,7 @@ final class Applier extends StateMachineAdapter {
   private final Snapshotter snapshotter;
   private final Leadership leadership;
   private final GroupThread thread;
+  private final LongConsumer epochStarter;
 
   /** The nodes that get the next commit notice: the members, and any that were just removed. */
   private final Set<Integer> noticeRecipients = new TreeSet<>();
@@ -40,17 +43,23 @@ final class Applier extends StateMachineAdapter {
   private long lastLeaderTerm;
   private boolean isLeaderStartPending;
 
+  /**
+   * {@code epochStarter} gets the term of a leadership that must start a recovery epoch, on the
+   * state machine's executor.
+   */
   Applier(
       RaftNode node,
       Delivery delivery,
       Snapshotter snapshotter,
       Leadership leadership,
-      GroupThread thread) {
+      GroupThread thread,
+      LongConsumer epochStarter) {
     this.node = node;
     this.delivery = delivery;
     this.snapshotter = snapshotter;
     this.leadership = leadership;
     this.thread = thread;
+    this.epochStarter = epochStarter;
   }
 
   @Override
@@ -95,8 +104,13 @@ final class Applier extends StateMachineAdapter {
     delivery.reportApplied(position);
     if (isLeaderStartPending) {
       isLeaderStartPending = false;
-      leadership.open(lastLeaderTerm);
-      delivery.reportLeaderStart(lastLeaderTerm);
+      if (RecoveryEpoch.isDue(new LogPosition(lastLeaderTerm, index))) {
+        long epoch = lastLeaderTerm;
+        delivery.execute(() -> epochStarter.accept(epoch));
+      } else {
+        leadership.open(lastLeaderTerm);
+        delivery.reportLeaderStart(lastLeaderTerm);
+      }
     }
     snapshotter.saveIfDue(node);
   }

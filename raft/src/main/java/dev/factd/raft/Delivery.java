@@ -3,6 +3,7 @@ package dev.factd.raft;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.StateMachine;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -119,7 +120,9 @@ final class Delivery {
   }
 
   private void checkCatchUpTarget() {
-    if (catchUpTarget != null && appliedPosition.isAtLeast(catchUpTarget)) {
+    if (catchUpTarget != null
+        && appliedPosition.isAtLeast(catchUpTarget)
+        && !RecoveryEpoch.isDue(appliedPosition)) {
       markCaughtUp();
     }
   }

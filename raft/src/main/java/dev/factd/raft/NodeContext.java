@@ -1,9 +1,9 @@
 package dev.factd.raft;
 
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.transport.PeerTransport;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -25,12 +25,12 @@ record NodeContext(
     Semaphore earlySnapshotPermit,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
-  NodeContext withoutOverrides() {
+  NodeContext withoutOverride() {
     return new NodeContext(
         nodeId,
         dataDirectory,
         transport,
-        settings.withTrustedDisk(false).withSurvivors(Set.of()),
+        settings.withOverride(RecoveryOverride.NONE),
         snapshotThrottle,
         chunkPermits,
         earlySnapshotPermit,

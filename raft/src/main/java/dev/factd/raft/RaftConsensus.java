@@ -75,10 +75,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
       PeerTransport transport,
       RaftSettings settings,
       Consumer<Throwable> fatalErrorHandler) {
-    if (!settings.survivors().isEmpty() && !settings.survivors().contains(nodeId)) {
-      throw new IllegalArgumentException(
-          "survivors " + settings.survivors() + " must include this node, " + nodeId);
-    }
+
     context =
         new NodeContext(
             nodeId,
@@ -123,7 +120,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     boolean isNewReplica = previous != null || deletedGroupIds.contains(groupId);
     RaftGroup group =
         new RaftGroup(
-            isNewReplica ? context.withoutOverrides() : context,
+            isNewReplica ? context.withoutOverride() : context,
             new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
     groups.put(groupId, group);
     group.start(previous == null ? deletion : previous.stop(false));

@@ -2,18 +2,26 @@ package dev.factd.raft;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The life cycle of a {@link Replica}. Passes the calls of any thread to the group thread. */
 final class RaftGroup implements ConsensusGroup {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
   private final NodeContext context;
   private final GroupDefinition definition;
-  private final GroupThread thread;
+
+  /** The start of a recovery epoch replaces it. */
+  private volatile GroupThread thread;
 
   /** Null until the files have been verified. */
   private volatile @Nullable Replica replica;
@@ -30,18 +38,52 @@ final class RaftGroup implements ConsensusGroup {
 
   /** Opens the replica once the previous replica of the same group has released its files. */
   synchronized void start(CompletableFuture<?> predecessor) {
+    openReplica(predecessor, context, false);
+  }
+
+  private synchronized void openReplica(
+      CompletableFuture<?> predecessor, NodeContext replicaContext, boolean isDiskCurrent) {
+    GroupThread replicaThread = thread;
     predecessorTermination = predecessor;
-    thread.execute(
+    replicaThread.execute(
         () -> {
           predecessor.join();
           try {
-            Replica openReplica = new Replica(context, definition, thread);
+            Replica openReplica =
+                new Replica(replicaContext, definition, replicaThread, this::startEpoch);
             replica = openReplica;
-            openReplica.start();
+            openReplica.start(isDiskCurrent);
           } catch (IOException | InterruptedException e) {
-            thread.fail(e);
+            replicaThread.fail(e);
           }
         });
+  }
+
+  /**
+   * Closes the replica, saves its state as the snapshot at index {@code epoch}, and opens it again.
+   * Runs on the state machine's executor.
+   */
+  private synchronized void startEpoch(long epoch) {
+    Replica leader = replica;
+    if (termination != null || leader == null) {
+      return;
+    }
+    LOG.warn("Group {} starts the recovery epoch {}", definition.groupId(), epoch);
+    definition.stateMachine().startEpoch(epoch);
+    StateMachine.Snapshot state = definition.stateMachine().captureSnapshot();
+    replica = null;
+    CompletableFuture<Void> saving =
+        thread.stop(
+            () -> {
+              try (state) {
+                leader.close();
+                leader.saveEpochSnapshot(epoch, state);
+              } catch (IOException | InterruptedException e) {
+                throw new CompletionException(e);
+              }
+            });
+    thread = new GroupThread(definition.groupId(), context.fatalErrorHandler());
+    openReplica(saving, context.withoutOverride(), true);
   }
 
   /** Stops the replica without blocking. Only the first call has an effect. */
@@ -83,8 +125,9 @@ final class RaftGroup implements ConsensusGroup {
     if (openReplica == null) {
       return false;
     }
-    if (!thread.tryRunInline(() -> openReplica.tryHandleWithoutBlocking(senderId, frame))) {
-      thread.execute(() -> openReplica.handleFrame(senderId, frame));
+    GroupThread replicaThread = openReplica.getThread();
+    if (!replicaThread.tryRunInline(() -> openReplica.tryHandleWithoutBlocking(senderId, frame))) {
+      replicaThread.execute(() -> openReplica.handleFrame(senderId, frame));
     }
     return true;
   }
@@ -147,7 +190,7 @@ final class RaftGroup implements ConsensusGroup {
   private void runOnReplica(Consumer<Replica> action) {
     Replica openReplica = replica;
     if (openReplica != null) {
-      thread.execute(() -> action.accept(openReplica));
+      openReplica.getThread().execute(() -> action.accept(openReplica));
     }
   }
 }

@@ -100,8 +100,8 @@ final class RaftNode extends NodeImpl {
     writeLock.lock();
     try {
       ConfigurationEntry configuration = readConfiguration();
-      // A leader that has appended its own removal steps down once that commits. No rejoin survey
-      // asks it, so it could commit a further entry with an acknowledgement that a voter forgot.
+      // A leader that has appended its own removal steps down once that commits. No restarted voter
+      // queries it, so it could commit a further entry with a forgotten acknowledgement.
       if (getNodeState() != State.STATE_LEADER
           || readTerm() != term
           || !configuration.contains(getServerId())) {

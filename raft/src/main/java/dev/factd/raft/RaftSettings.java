@@ -1,7 +1,7 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,20 +13,14 @@ import java.util.function.BooleanSupplier;
  *     entries that no member needs
  * @param snapshotBytesPerSecond the rate at which this node downloads snapshots
  * @param isDiskFull fault injection: writes fail while it returns true
- * @param isDiskTrusted an operator override: replicas rejoin without hearing from the others. It
- *     ends an outage in which a restarted replica waits for one that is down. It is off because
- *     acknowledged writes are lost if this disk is old. See journal/rejoin.md.
- * @param survivors an operator override: if not empty, each group drops all other members. It
- *     recovers from the permanent loss of a majority, with the writes that the survivors have. All
- *     of them must start with the same set, and the others must never return.
+ * @param override applies to the replicas that the node has at its start
  */
 public record RaftSettings(
     long minimumSnapshotLogBytes,
     long compactionIntervalMillis,
     long snapshotBytesPerSecond,
     BooleanSupplier isDiskFull,
-    boolean isDiskTrusted,
-    Set<Integer> survivors) {
+    RecoveryOverride override) {
   private static final long MIN_BYTES = 1024;
 
   public RaftSettings {
@@ -39,45 +33,25 @@ public record RaftSettings(
               snapshotBytesPerSecond,
               MIN_BYTES));
     }
-    if (isDiskTrusted && !survivors.isEmpty()) {
-      // Without a survey, each survivor would force the members that its own log names.
-      throw new IllegalArgumentException("isDiskTrusted excludes survivors " + survivors);
-    }
-    survivors = Set.copyOf(survivors);
   }
 
   public static RaftSettings createDefault() {
-    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, false, Set.of());
+    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, RecoveryOverride.NONE);
   }
 
   public RaftSettings withMinimumSnapshotLogBytes(long bytes) {
     return new RaftSettings(
-        bytes,
-        compactionIntervalMillis,
-        snapshotBytesPerSecond,
-        isDiskFull,
-        isDiskTrusted,
-        survivors);
+        bytes, compactionIntervalMillis, snapshotBytesPerSecond, isDiskFull, override);
   }
 
   RaftSettings withCompactionIntervalMillis(long millis) {
     return new RaftSettings(
-        minimumSnapshotLogBytes,
-        millis,
-        snapshotBytesPerSecond,
-        isDiskFull,
-        isDiskTrusted,
-        survivors);
+        minimumSnapshotLogBytes, millis, snapshotBytesPerSecond, isDiskFull, override);
   }
 
   public RaftSettings withSnapshotBytesPerSecond(long rate) {
     return new RaftSettings(
-        minimumSnapshotLogBytes,
-        compactionIntervalMillis,
-        rate,
-        isDiskFull,
-        isDiskTrusted,
-        survivors);
+        minimumSnapshotLogBytes, compactionIntervalMillis, rate, isDiskFull, override);
   }
 
   public RaftSettings withDiskFull(BooleanSupplier isFull) {
@@ -86,28 +60,16 @@ public record RaftSettings(
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isFull,
-        isDiskTrusted,
-        survivors);
+        override);
   }
 
-  public RaftSettings withTrustedDisk(boolean isTrusted) {
+  public RaftSettings withOverride(RecoveryOverride newOverride) {
     return new RaftSettings(
         minimumSnapshotLogBytes,
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isDiskFull,
-        isTrusted,
-        survivors);
-  }
-
-  public RaftSettings withSurvivors(Set<Integer> nodeIds) {
-    return new RaftSettings(
-        minimumSnapshotLogBytes,
-        compactionIntervalMillis,
-        snapshotBytesPerSecond,
-        isDiskFull,
-        isDiskTrusted,
-        nodeIds);
+        newOverride);
   }
 
   /** The log shrinks by whole segments, so a segment is smaller than a snapshot interval. */

@@ -52,16 +52,18 @@ final class RejoinDriver implements Rejoin.Host {
   }
 
   /** Starts to rejoin, after the node has loaded its disk. */
-  void start() {
+  void start(boolean isDiskCurrent) {
     rejoin =
         new Rejoin(
             context.nodeId(),
             getKnownMembers(),
-            context.settings().survivors(),
+            context.settings().override(),
             ThreadLocalRandom.current().nextLong(),
             this);
-    if (context.settings().isDiskTrusted()) {
-      LOG.warn("Group {} trusts its disk by operator override", definition.groupId());
+    if (context.settings().override().isActive()) {
+      LOG.warn("Group {} starts with {}", definition.groupId(), context.settings().override());
+    }
+    if (isDiskCurrent) {
       rejoin.trustDisk();
     }
   }
@@ -73,7 +75,8 @@ final class RejoinDriver implements Rejoin.Host {
         ? new CommittedMembers(
             known.members(),
             LogPosition.max(known.position(), new LogPosition(1, 1)),
-            known.targetVoters())
+            known.targetVoters(),
+            known.replicaCount())
         : known;
   }
 
@@ -98,6 +101,11 @@ final class RejoinDriver implements Rejoin.Host {
     return isAdmitted;
   }
 
+  void raiseLowerBound(LogPosition entry) {
+    getRejoin().raiseLowerBound(entry);
+    mayCampaign = getRejoin().isRestored();
+  }
+
   boolean mayVote(int candidateId, long term, LogPosition candidateLastEntry) {
     return getRejoin().mayVote(candidateId, term, candidateLastEntry);
   }
@@ -119,6 +127,7 @@ final class RejoinDriver implements Rejoin.Host {
             .addAllLearners(state.membership().members().learners())
             .addAllPreviousVoters(state.membership().previousVoters())
             .addAllEarlierVoters(state.earlierVoters())
+            .setIsEmpty(reply.isEmpty())
             .setIsRestored(reply.isRestored())
             .addAllFencedNodes(reply.fencedNodes())
             .build());
@@ -138,7 +147,8 @@ final class RejoinDriver implements Rejoin.Host {
     getRejoin()
         .onReply(
             senderId,
-            new PositionReply(reply.getQueryId(), state, reply.getIsRestored(), fencedNodes));
+            new PositionReply(
+                reply.getQueryId(), state, reply.getIsEmpty(), reply.getIsRestored(), fencedNodes));
     publishState();
   }
 

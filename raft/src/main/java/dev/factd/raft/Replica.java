@@ -10,7 +10,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.StateMachine;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
@@ -22,6 +25,7 @@ import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +49,13 @@ final class Replica {
   private final LogCompactor compactor;
   private final RequestHandler requests;
 
-  /** Opens and verifies the files. */
-  Replica(NodeContext context, GroupDefinition definition, GroupThread thread) throws IOException {
+  /** Opens and verifies the files. See {@link Applier} for {@code epochStarter}. */
+  Replica(
+      NodeContext context,
+      GroupDefinition definition,
+      GroupThread thread,
+      LongConsumer epochStarter)
+      throws IOException {
     this.context = context;
     this.definition = definition;
     this.thread = thread;
@@ -65,7 +74,7 @@ final class Replica {
     leadership = new Leadership(context.nodeId(), node, channel, delivery, thread);
     snapshotter =
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
-    applier = new Applier(node, delivery, snapshotter, leadership, thread);
+    applier = new Applier(node, delivery, snapshotter, leadership, thread, epochStarter);
     rejoin =
         new RejoinDriver(context, definition, node, channel, delivery, storage.hasDamagedCopy());
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
@@ -77,10 +86,7 @@ final class Replica {
 
   /** Returns whether another voter exists from which a damaged replica can be rebuilt. */
   private static boolean isReplaceable(NodeContext context, GroupDefinition definition) {
-    RaftSettings settings = context.settings();
-    return !settings.isDiskTrusted()
-        && settings.survivors().isEmpty()
-        && hasOtherVoter(context, definition);
+    return !context.settings().override().isActive() && hasOtherVoter(context, definition);
   }
 
   private static boolean hasOtherVoter(NodeContext context, GroupDefinition definition) {
@@ -88,12 +94,23 @@ final class Replica {
         .anyMatch(id -> id != context.nodeId());
   }
 
-  /** Loads the snapshot and starts to rejoin. */
-  void start() throws IOException, InterruptedException {
+  /** Returns whether this is the only replica of its group, and has not evidently lost its data. */
+  private boolean mayLeadWithoutRejoin() {
+    CommittedMembers known = definition.knownMembers();
+    return known.replicaCount() == 1
+        && !hasOtherVoter(context, definition)
+        && !context.settings().override().isActive()
+        && (storage.log().getLastLogIndex() > 0
+            || (known.position().equals(LogPosition.EMPTY)
+                && known.members().learners().isEmpty()));
+  }
+
+  /** Loads the snapshot, and starts to rejoin unless {@code isDiskCurrent}. */
+  void start(boolean isDiskCurrent) throws IOException, InterruptedException {
     if (storage.snapshots().getCurrent() == null) {
       delivery.reportMembers(definition.knownMembers());
     }
-    if (hasOtherVoter(context, definition)) {
+    if (!isDiskCurrent && !mayLeadWithoutRejoin()) {
       // An old or partly copied log may end where this node was the only voter. SOFAJRaft would
       // then elect it without a request that the RPC client could drop.
       storage
@@ -105,7 +122,7 @@ final class Replica {
       throw new IOException("group " + definition.groupId() + " failed to start; see the log");
     }
     node.completeInit();
-    rejoin.start();
+    rejoin.start(isDiskCurrent);
     thread.repeat(this::handleTick, ElectionTrigger.TICK_MILLIS);
     thread.repeat(this::handleCompactionTick, context.settings().compactionIntervalMillis());
   }
@@ -114,6 +131,16 @@ final class Replica {
     node.shutdown();
     node.join();
     storage.log().shutdown();
+  }
+
+  /** Makes {@code state} the snapshot that starts {@code epoch}. Call it after {@link #close}. */
+  void saveEpochSnapshot(long epoch, StateMachine.Snapshot state) throws IOException {
+    storage
+        .snapshots()
+        .saveSnapshot(
+            Peers.toSnapshotMeta(
+                new LogPosition(epoch, epoch), Peers.toMembership(node.readConfiguration())),
+            state::writeTo);
   }
 
   void handleFrame(int senderId, Frame frame) {
@@ -156,6 +183,11 @@ final class Replica {
 
   void onPeerRefused(int nodeId) {
     elections.onProcessEnded(nodeId);
+  }
+
+  /** Any thread may call it. */
+  GroupThread getThread() {
+    return thread;
   }
 
   /** Any thread may call it. */

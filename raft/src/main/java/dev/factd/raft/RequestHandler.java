@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.proto.ReplicaProtos.Query;
@@ -117,6 +118,19 @@ final class RequestHandler {
     if (request.getEntriesCount() > 0 && isApplyBehind()) {
       responder.refuse("the state machine is behind");
       return;
+    }
+    if (request.getEntriesCount() > 0) {
+      LogPosition lastEntry =
+          new LogPosition(
+              request.getEntriesList().getLast().getTerm(),
+              request.getPrevLogIndex() + request.getEntriesCount());
+      // This replica may have started an earlier epoch that nobody else has. The leader needs its
+      // acknowledgement to start the next one, after which the earlier one must never win an
+      // election.
+      if (RecoveryEpoch.isDue(lastEntry)
+          && lastEntry.index() <= node.getFsmCaller().getLastAppliedIndex()) {
+        rejoin.raiseLowerBound(lastEntry);
+      }
     }
     Message response = node.handleAppendEntriesRequest(request, responder);
     responder.sendIfPresent(response);

@@ -4,10 +4,12 @@ import static dev.factd.raft.TestCluster.await;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,19 @@ class DamageTest {
       cluster.crashNodes(0);
       cluster.restoreDisk(0);
       cluster.startNodes(0);
+      // One replica of three may lack committed entries.
+      await()
+          .until(
+              () ->
+                  cluster
+                      .getNode(0)
+                      .group()
+                      .describeRecovery()
+                      .contains("most voters have an empty disk"));
+      cluster.crashNodes(0, 1, 2);
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0, 1, 2), 0));
+      cluster.startVoters();
       cluster.waitForConvergence();
     }
   }

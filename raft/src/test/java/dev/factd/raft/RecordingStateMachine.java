@@ -70,6 +70,11 @@ final class RecordingStateMachine implements StateMachine {
   }
 
   @Override
+  public void startEpoch(long epoch) {
+    isCaughtUp = false;
+  }
+
+  @Override
   public void onCaughtUp() {
     checkContract(!isCaughtUp, "onCaughtUp is called once");
     valueCountAtCatchUp = getValues().size();

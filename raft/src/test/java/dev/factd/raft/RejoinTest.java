@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RejoinTest {
+  private static final long CLOCK_MICROS = 1_800_000_000_000_000L;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -129,11 +135,92 @@ class RejoinTest {
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
       cluster.crashNodes(0, 1);
-      cluster.settings = cluster.settings.withTrustedDisk(true);
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(true, Set.of(), CLOCK_MICROS));
       cluster.startNodes(1);
       cluster.waitForConvergence();
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
+    }
+  }
+
+  /** Learner 3 keeps running with the lost entries applied, and node 0 returns with them. */
+  @Test
+  void epochReplacesTheStateOfReplicasThatAppliedLostEntries() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.knownMembers = new Members(List.of(0, 1, 2), List.of(3));
+      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(1024);
+      RaftSettings defaultSettings = cluster.settings;
+      cluster.startNodes(0, 1, 2, 3);
+      cluster.commitValues(10, 100);
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      cluster.crashNodes(1);
+      cluster.saveDisk(1);
+      cluster.startNodes(1);
+      cluster.waitForConvergence();
+      cluster.isolateNode(2);
+      cluster.commitValues(30, 100);
+      await().until(() -> cluster.getState(3).getValues().size() == 40);
+      cluster.crashNodes(0, 1);
+      cluster.restoreDisk(1);
+      cluster.committedValues.subList(10, 40).clear();
+
+      cluster.settings =
+          defaultSettings.withOverride(new RecoveryOverride(true, Set.of(), CLOCK_MICROS));
+      cluster.startNodes(1);
+      cluster.healNetwork();
+      cluster.commitValues(1, 100);
+      cluster.settings = defaultSettings;
+      cluster.startNodes(0);
+
+      cluster.waitForConvergence();
+      assertThat(cluster.getLeaderTerm(cluster.waitForLeader())).isGreaterThan(CLOCK_MICROS);
+    }
+  }
+
+  /** While one survivor writes its epoch's snapshot, the others may elect a second leader. */
+  @RepeatedTest(4)
+  void survivorsThatStartCompetingEpochsConverge(RepetitionInfo repetition) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.crashNodes(0, 1, 2);
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0, 1, 2), CLOCK_MICROS));
+      Random random = new Random(repetition.getCurrentRepetition());
+      cluster.frameInterceptor =
+          frame -> {
+            if (random.nextInt(8) > 0) {
+              frame.deliver();
+            }
+          };
+      cluster.startVoters();
+      cluster.waitForLeader();
+      cluster.frameInterceptor = ReceivedFrame::deliver;
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void survivorsKeepTheEntriesThatOnlyALearnerHas() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.knownMembers = new Members(List.of(0, 1, 2), List.of(3));
+      cluster.startNodes(0, 1, 2, 3);
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      cluster.crashNodes(2);
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1, 3);
+
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(2, 3), CLOCK_MICROS));
+      cluster.startNodes(2, 3);
+
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(2).valueCountAtCatchUp).isEqualTo(10);
     }
   }
 
@@ -147,7 +234,9 @@ class RejoinTest {
       cluster.crashNodes(0, 1, 2, 3, 4);
       List<Integer> survivors = List.of(3, 4).subList(0, survivorCount);
       cluster.knownMembers = new Members(survivors, List.of());
-      cluster.settings = cluster.settings.withSurvivors(Set.copyOf(survivors));
+      cluster.settings =
+          cluster.settings.withOverride(
+              new RecoveryOverride(false, Set.copyOf(survivors), CLOCK_MICROS));
       cluster.startVoters();
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
@@ -167,8 +256,8 @@ class RejoinTest {
       cluster.startNodes(1, 2);
       cluster.settings =
           isDiskTrusted
-              ? cluster.settings.withTrustedDisk(true)
-              : cluster.settings.withSurvivors(Set.of(0));
+              ? cluster.settings.withOverride(new RecoveryOverride(true, Set.of(), CLOCK_MICROS))
+              : cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS));
       cluster.startNodes(0);
       cluster.knownMembers = new Members(List.of(0, 1, 2), List.of());
       cluster.changeMembers(cluster.knownMembers);
@@ -185,8 +274,7 @@ class RejoinTest {
 
   @Test
   void overridesExcludeEachOther() {
-    assertThatThrownBy(
-            () -> RaftSettings.createDefault().withTrustedDisk(true).withSurvivors(Set.of(0)))
+    assertThatThrownBy(() -> new RecoveryOverride(true, Set.of(0), 0))
         .hasMessage("isDiskTrusted excludes survivors [0]");
   }
 

@@ -38,17 +38,4 @@ public record Membership(Members members, List<Integer> previousVoters) {
     previousVoters.forEach(learners::remove);
     return new Members(previousVoters, List.copyOf(learners));
   }
-
-  /**
-   * Drops every member that is not in {@code survivors}. If no voter survives, the surviving
-   * learners become the voters. If no member survives, nothing changes.
-   */
-  public Membership restrictTo(Set<Integer> survivors) {
-    List<Integer> voters = listAllVoters().stream().filter(survivors::contains).toList();
-    List<Integer> learners = members.learners().stream().filter(survivors::contains).toList();
-    if (voters.isEmpty()) {
-      return learners.isEmpty() ? this : new Membership(new Members(learners, voters), List.of());
-    }
-    return new Membership(new Members(voters, learners), List.of());
-  }
 }

@@ -5,8 +5,13 @@ import java.util.Set;
 /**
  * Answers a {@link PositionQuery}.
  *
+ * @param isEmpty whether the sender's storage is new, and has not yet taken part in the group
  * @param isRestored whether {@code state} covers all that the sender did before its last restart
  * @param fencedNodes the nodes whose requests the sender refuses
  */
 public record PositionReply(
-    long queryId, ReplicaState state, boolean isRestored, Set<Integer> fencedNodes) {}
+    long queryId,
+    ReplicaState state,
+    boolean isEmpty,
+    boolean isRestored,
+    Set<Integer> fencedNodes) {}

@@ -3,8 +3,11 @@ package dev.factd.consensus.rejoin;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.RecoveryEpoch;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -12,15 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a restarted replica may do, given that its disk may be old or empty. One thread
- * makes all calls; the class has no I/O, thread or clock. See journal/rejoin.md.
+ * makes all calls; the class has no I/O, thread or clock. See journal/rejoin.md and
+ * journal/identity.md.
  *
  * <ol>
- *   <li>The replica refuses all Raft requests until two consecutive {@link Survey surveys} have
- *       enough replies. These give the <i>floor</i>: a term and a log position that cover every
- *       vote and acknowledgement that it may have forgotten.
+ *   <li>The replica refuses all Raft requests until two consecutive {@link QueryRound query rounds}
+ *       have enough replies. These give the <i>lower bound</i>: a term and a log position that
+ *       cover every vote and acknowledgement that it may have forgotten.
  *   <li>It adopts that term and accepts entries. It votes only in later terms, and only for logs
- *       that reach the floor.
- *   <li>It is <i>restored</i>, and may campaign, once its own log reaches the floor.
+ *       that reach the lower bound.
+ *   <li>It is <i>restored</i>, and may campaign, once its own log reaches the lower bound.
  *   <li>It has caught up once it has applied {@link #getCatchUpTarget}.
  * </ol>
  *
@@ -30,15 +34,21 @@ import org.jspecify.annotations.Nullable;
  * removed voter that a lagging log still names, or whose removal may be uncommitted.
  *
  * <p>Voters must change through a joint configuration. Otherwise a majority of the new voters could
- * commit a change that no reply to a survey of the old ones reveals.
+ * commit a change that no reply of the old ones reveals.
+ *
+ * <p>Every founding voter stores a term before the group elects its first leader. From then on, a
+ * voter with empty storage has lost its data, and a majority of such voters never forms a quorum.
  *
  * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
  * the entries that replaced its old configuration. So a replica whose log is older than the members
  * that it was opened with reports those members and their position instead of its own.
  */
 public final class Rejoin {
-  /** The ticks for which a survey waits before it gives up on the silent voters. */
-  static final int SURVEY_TIMEOUT_TICKS = 10;
+  /** The ticks after which a query round tries to fence the voters that have not replied. */
+  static final int ROUND_TIMEOUT_TICKS = 10;
+
+  /** The ticks for which a replica with a trusted disk collects replies. */
+  static final int TRUST_TIMEOUT_TICKS = 40;
 
   /** The replica and its network. No method calls back into {@link Rejoin}. */
   public interface Host {
@@ -54,27 +64,33 @@ public final class Rejoin {
     void sendQuery(int nodeId, PositionQuery query);
   }
 
-  /** Only a survey that suffices for {@code membership} too may lower {@code position}. */
-  private record Floor(long term, LogPosition position, Membership membership) {}
+  /** Only a round that suffices for {@code membership} too may lower {@code position}. */
+  private record RecoveryLowerBound(long term, LogPosition position, Membership membership) {}
+
+  /** A reason why the voters' replies do not suffice, and the nodes to query besides them. */
+  private record Wait(String description, Set<Integer> nodeIds) {}
 
   private final int nodeId;
   private final CommittedMembers knownMembers;
-  private final Set<Integer> survivors;
   private final Host host;
   private final Set<Integer> contacts = new TreeSet<>();
 
   /** For each fenced node, the id of the query whose reply lifts the fence. */
   private final Map<Integer, Long> fences = new TreeMap<>();
 
+  private RecoveryOverride override;
+  private long recoveryTerm;
   private long nextQueryId;
-  private Survey survey;
-  private int surveyTickCount;
-  private @Nullable Survey previousSurvey;
+  private long tickCount;
+  private QueryRound round;
+  private int roundTickCount;
+  private @Nullable QueryRound previousRound;
 
-  /** The state with the most recent log since the last floor. Its voters must reply. */
+  /** The state with the most recent log since the last lower bound. Its voters must reply. */
   private ReplicaState newestState;
 
-  private @Nullable Floor floor;
+  private @Nullable RecoveryLowerBound lowerBound;
+  private boolean isEmpty;
   private boolean isRestored;
   private @Nullable LogPosition firstLeaderPosition;
 
@@ -82,29 +98,36 @@ public final class Rejoin {
    * Creates the state of a replica that has just loaded its disk.
    *
    * @param firstQueryId a random number
-   * @param survivors if not empty, the operator's list of the only nodes that still exist
    */
   public Rejoin(
       int nodeId,
       CommittedMembers knownMembers,
-      Set<Integer> survivors,
+      RecoveryOverride override,
       long firstQueryId,
       Host host) {
     this.nodeId = nodeId;
     this.knownMembers = knownMembers;
-    this.survivors = survivors;
     this.host = host;
     nextQueryId = firstQueryId;
+    isEmpty = host.readState().isEmpty();
+    this.override = isEmpty && override.isDiskTrusted() ? RecoveryOverride.NONE : override;
     newestState = readKnownState();
+    if (this.override.isActive()) {
+      recoveryTerm =
+          RecoveryEpoch.chooseTerm(
+              override.clockMicros(), newestState.term(), newestState.lastEntry().index());
+      host.adoptTerm(recoveryTerm);
+    }
     contacts.addAll(knownMembers.members().voters());
     // If the change has committed, the old voters that know of it may delete their replicas.
     contacts.addAll(knownMembers.targetVoters());
-    survey = new Survey(nodeId, new PositionQuery(nextQueryId++, Set.of()));
+    contacts.addAll(listParticipants());
+    round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, Set.of()));
   }
 
-  /** Takes the disk as current, on the operator's word. */
+  /** Takes the disk as current, because this process has written it. */
   public void trustDisk() {
-    setFloor();
+    setLowerBound(newestState.membership());
   }
 
   /** Advances timeouts and repeats queries. Call it at the start, and then at a fixed interval. */
@@ -113,17 +136,19 @@ public final class Rejoin {
     if (isRestored()) {
       return;
     }
-    if (++surveyTickCount >= SURVEY_TIMEOUT_TICKS) {
-      handleSurveyTimeout();
+    if (++tickCount >= TRUST_TIMEOUT_TICKS && override.isDiskTrusted() && lowerBound == null) {
+      setLowerBound(newestState.membership(), round);
+    } else if (++roundTickCount >= ROUND_TIMEOUT_TICKS && !isForced()) {
+      handleRoundTimeout();
     }
-    sendSurveyQueries();
-    evaluateSurvey();
+    sendQueries();
+    evaluateRound();
   }
 
   public PositionReply answerQuery(PositionQuery query) {
     query.nodesToFence().forEach(this::fenceNode);
     return new PositionReply(
-        query.id(), readKnownState(), isRestored(), Set.copyOf(fences.keySet()));
+        query.id(), readKnownState(), isEmpty, isRestored(), Set.copyOf(fences.keySet()));
   }
 
   public void onReply(int senderId, PositionReply reply) {
@@ -132,26 +157,28 @@ public final class Rejoin {
       if (state.isLeaderOrCandidate()) {
         host.adoptTerm(state.term() + 1);
       }
-    } else if (reply.queryId() == survey.getQuery().id() && !isRestored()) {
-      if (floor == null) {
-        // This replica may have forgotten the same fences. Copying them in later surveys too would
+    } else if (reply.queryId() == round.getQuery().id() && !isRestored()) {
+      if (lowerBound == null) {
+        // This replica may have forgotten the same fences. Copying them in later rounds too would
         // let replicas pass a fence back and forth for ever.
         reply.fencedNodes().forEach(this::fenceNode);
       }
-      survey.getReplies().put(senderId, reply);
-      if (!newestState.lastEntry().isAtLeast(state.lastEntry())) {
+      round.getReplies().put(senderId, reply);
+      // At the same position, a real log shows a demotion that knownMembers does not.
+      int order = state.lastEntry().compareTo(newestState.lastEntry());
+      if (order > 0 || (order == 0 && reply.isRestored())) {
         if (!state.membership().equals(newestState.membership())) {
-          previousSurvey = null;
+          previousRound = null;
         }
         newestState = state;
       }
-      evaluateSurvey();
+      evaluateRound();
     }
   }
 
   /** Returns whether Raft may handle entries, a heartbeat or a snapshot from {@code leaderId}. */
   public boolean admitLeader(int leaderId, long term, long commitIndex) {
-    if (floor == null) {
+    if (lowerBound == null) {
       // The leader may have joined after this disk was written.
       contacts.add(leaderId);
       return false;
@@ -159,27 +186,47 @@ public final class Rejoin {
     if (fences.containsKey(leaderId)) {
       return false;
     }
-    if (firstLeaderPosition == null && term >= floor.term()) {
+    if (firstLeaderPosition == null && term >= lowerBound.term()) {
       // The message may be delayed, and its sender may since have lost committed entries that only
-      // this log has. The floor covers only the logs of the others.
+      // this log has. The lower bound covers only the logs of the others.
       firstLeaderPosition =
           LogPosition.max(new LogPosition(term, commitIndex), host.readState().lastEntry());
     }
     return true;
   }
 
-  /** Returns whether Raft may consider a request for a vote, or a pre-vote, in {@code term}. */
-  public boolean mayVote(int candidateId, long term, LogPosition candidateLastEntry) {
-    return floor != null
-        && !fences.containsKey(candidateId)
-        && term > floor.term()
-        && (isRestored || candidateLastEntry.isAtLeast(floor.position()));
+  /**
+   * Records that the replica acknowledges {@code entry} without storing it. As after a lost disk,
+   * it then supports no log that lacks the entry, not even its own.
+   */
+  public void raiseLowerBound(LogPosition entry) {
+    RecoveryLowerBound previous = Objects.requireNonNull(lowerBound);
+    lowerBound =
+        new RecoveryLowerBound(
+            previous.term(),
+            LogPosition.max(previous.position(), entry),
+            host.readState().membership());
+    isRestored = false;
+    newestState = readKnownState();
+    startRound(null, Set.of());
   }
 
-  /** Returns whether the log has reached the floor, so that the replica may campaign. */
+  /** Returns whether Raft may consider a request for a vote, or a pre-vote, in {@code term}. */
+  public boolean mayVote(int candidateId, long term, LogPosition candidateLastEntry) {
+    if (lowerBound == null) {
+      // The candidate may have joined after this disk was written.
+      contacts.add(candidateId);
+      return false;
+    }
+    return !fences.containsKey(candidateId)
+        && term > lowerBound.term()
+        && (isRestored || candidateLastEntry.isAtLeast(lowerBound.position()));
+  }
+
+  /** Returns whether the log has reached the lower bound, so that the replica may campaign. */
   public boolean isRestored() {
-    if (!isRestored && floor != null) {
-      isRestored = host.readState().lastEntry().isAtLeast(floor.position());
+    if (!isRestored && lowerBound != null) {
+      isRestored = host.readState().lastEntry().isAtLeast(lowerBound.position());
     }
     return isRestored;
   }
@@ -189,33 +236,31 @@ public final class Rejoin {
    * from a leader. A leader has caught up when it applies an entry of its own term.
    */
   public @Nullable LogPosition getCatchUpTarget() {
-    return floor == null || firstLeaderPosition == null
+    return lowerBound == null || firstLeaderPosition == null
         ? null
-        : LogPosition.max(floor.position(), firstLeaderPosition);
+        : LogPosition.max(lowerBound.position(), firstLeaderPosition);
   }
 
   /** Describes what a replica that has not caught up waits for. */
   public String describeWait() {
-    if (!listAwaitedLearners().isEmpty()) {
-      return "most voters have an empty disk; waiting for nodes "
-          + listAwaitedLearners()
-          + " to confirm that the cluster is new or has the same voters";
+    if (lowerBound != null) {
+      LogPosition target = getCatchUpTarget();
+      return target == null
+          ? "waiting for a leader among nodes " + host.readState().membership().listAllVoters()
+          : "catching up to log index " + target.index();
     }
-    if (!listAwaitedTargets().isEmpty()) {
-      return "most voters have restarted; waiting for the log positions of nodes "
-          + listAwaitedTargets()
-          + ", which may have become voters";
-    }
-    if (hasEveryVoterLostItsLog()) {
-      return "every voter has an empty disk, but another node has data; see the survivors option";
-    }
-    if (floor == null) {
+    if (isForced()) {
       return "waiting for the log positions of nodes "
-          + survey.listSilentNodes(getMembership().listAllVoters())
-          + ", because this disk may be out of date";
+          + round.listSilentNodes(listParticipants())
+          + ", which --force-members lists";
     }
-    LogPosition target = getCatchUpTarget();
-    return target == null ? "waiting for a leader" : "catching up to log index " + target.index();
+    Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
+    Wait wait = round.isSufficient(newestState.membership(), silentVoters) ? findWait() : null;
+    return wait != null
+        ? wait.description()
+        : "waiting for the log positions of nodes "
+            + silentVoters
+            + ", because this disk may be out of date; start them, or see --trust-disk and --force-members";
   }
 
   /**
@@ -235,7 +280,15 @@ public final class Rejoin {
 
   /** Survivors must go on with the best log that they have, even if it lacks committed entries. */
   private LogPosition getKnownPosition() {
-    return survivors.isEmpty() ? knownMembers.position() : LogPosition.EMPTY;
+    return isForced() ? LogPosition.EMPTY : knownMembers.position();
+  }
+
+  private boolean isForced() {
+    return listParticipants().contains(nodeId);
+  }
+
+  private Set<Integer> listParticipants() {
+    return ForcedMembers.listParticipants(knownMembers, override.survivors());
   }
 
   private void fenceNode(int node) {
@@ -244,134 +297,160 @@ public final class Rejoin {
     }
   }
 
-  private Membership getMembership() {
-    Membership membership = newestState.membership();
-    return survivors.isEmpty() ? membership : membership.restrictTo(survivors);
-  }
-
-  private void handleSurveyTimeout() {
-    Set<Integer> silentVoters = survey.listSilentNodes(getMembership().listAllVoters());
-    if (floor == null && survey.isSufficient(getMembership(), silentVoters)) {
-      startSurvey(null, silentVoters);
-    } else if (!survey.getQuery().nodesToFence().isEmpty()) {
-      startSurvey(null, Set.of());
+  private void handleRoundTimeout() {
+    Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
+    if (lowerBound == null && round.isSufficient(newestState.membership(), silentVoters)) {
+      startRound(null, silentVoters);
+    } else if (!round.getQuery().nodesToFence().isEmpty()) {
+      startRound(null, Set.of());
     }
   }
 
-  private void startSurvey(@Nullable Survey completedSurvey, Set<Integer> nodesToFence) {
-    previousSurvey = completedSurvey;
-    survey = new Survey(nodeId, new PositionQuery(nextQueryId++, nodesToFence));
-    surveyTickCount = 0;
+  private void startRound(@Nullable QueryRound completedRound, Set<Integer> nodesToFence) {
+    previousRound = completedRound;
+    round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, nodesToFence));
+    roundTickCount = 0;
   }
 
-  private void sendSurveyQueries() {
-    contacts.addAll(getMembership().listAllVoters());
+  private void sendQueries() {
+    contacts.addAll(newestState.membership().listAllVoters());
     for (int contact : contacts) {
       // After the timeout, a newer reply may show that the silent voters have been removed.
       if (contact != nodeId
-          && (!survey.hasRestoredReply(contact) || surveyTickCount > SURVEY_TIMEOUT_TICKS)) {
-        host.sendQuery(contact, survey.getQuery());
+          && (!round.hasRestoredReply(contact) || roundTickCount > ROUND_TIMEOUT_TICKS)) {
+        host.sendQuery(contact, round.getQuery());
       }
     }
   }
 
-  private void evaluateSurvey() {
-    Set<Integer> nodesToFence = survey.getQuery().nodesToFence();
-    if (!survey.isSufficient(getMembership(), nodesToFence)
-        || (floor != null && !survey.isSufficient(floor.membership(), nodesToFence))) {
+  private void evaluateRound() {
+    if (isForced()) {
+      evaluateForcedRound();
       return;
     }
-    Set<Integer> awaitedNodes = new TreeSet<>(listAwaitedLearners());
-    awaitedNodes.addAll(listAwaitedTargets());
+    Set<Integer> nodesToFence = round.getQuery().nodesToFence();
+    if (!round.isSufficient(newestState.membership(), nodesToFence)
+        || (lowerBound != null && !round.isSufficient(lowerBound.membership(), nodesToFence))) {
+      return;
+    }
+    if (isEmpty && isFounding() && findEmptyMajorityWait() == null) {
+      host.adoptTerm(1);
+      isEmpty = false;
+    }
+    Wait wait = lowerBound == null ? findWait() : null;
     Set<Integer> requiredFences = new TreeSet<>(nodesToFence);
-    if (!awaitedNodes.isEmpty() || hasEveryVoterLostItsLog()) {
-      if (contacts.addAll(awaitedNodes)) {
-        sendSurveyQueries();
+    if (wait != null) {
+      if (contacts.addAll(wait.nodeIds())) {
+        sendQueries();
       }
-    } else if (mustConsiderNonVoters()
-        && requiredFences.addAll(survey.listOutgoingVoters(newestState))) {
-      startSurvey(null, requiredFences);
-      sendSurveyQueries();
-    } else if (previousSurvey != null) {
-      setFloor(previousSurvey, survey);
-      // Surveys go on until the log reaches the floor: its only holder may lose its disk.
+    } else if (lowerBound == null && requiredFences.addAll(round.listOutgoingVoters(newestState))) {
+      startRound(null, requiredFences);
+      sendQueries();
+    } else if (previousRound != null) {
+      setLowerBound(newestState.membership(), previousRound, round);
+      // Rounds go on until the log reaches the lower bound: its only holder may lose its disk.
       newestState = readKnownState();
-      startSurvey(null, Set.of());
+      startRound(null, Set.of());
     } else {
-      // Replies are not simultaneous. A second survey sees what moved between their senders.
-      startSurvey(survey, nodesToFence);
-      sendSurveyQueries();
-      evaluateSurvey();
+      // Replies are not simultaneous. A second round sees what moved between their senders.
+      startRound(round, nodesToFence);
+      sendQueries();
+      evaluateRound();
     }
   }
 
-  /** Only the first floor depends on nodes other than the voters, and not that of survivors. */
-  private boolean mustConsiderNonVoters() {
-    return floor == null && survivors.isEmpty();
-  }
-
-  /** If most voters have empty disks, the learners must reply: they may be the voters by now. */
-  private Set<Integer> listAwaitedLearners() {
-    return mustConsiderNonVoters()
-            && countEmptyVoters() > getMembership().listAllVoters().size() / 2
-        ? survey.listSilentNodes(getMembership().members().learners())
-        : Set.of();
-  }
-
-  /**
-   * If most voters are not restored, they may all have forgotten the change to the target voters,
-   * so those must reply too. A group of one trusts its disk.
-   */
-  private Set<Integer> listAwaitedTargets() {
-    List<Integer> voters = getMembership().members().voters();
-    List<Integer> knownVoters = knownMembers.members().voters();
-    if (!mustConsiderNonVoters()
-        || knownVoters.size() == 1
-        || survey.countWithSelf(voters, reply -> !reply.isRestored()) <= voters.size() / 2) {
-      return Set.of();
+  private void evaluateForcedRound() {
+    if (newestState.lastEntry().index() >= recoveryTerm) {
+      // The other survivors have started the epoch, and may have added members since.
+      override = RecoveryOverride.NONE;
+    } else if (lowerBound == null && round.listSilentNodes(listParticipants()).isEmpty()) {
+      NavigableMap<Integer, LogPosition> lastEntries = new TreeMap<>();
+      round.getReplies().forEach((id, reply) -> lastEntries.put(id, reply.state().lastEntry()));
+      lastEntries.put(nodeId, host.readState().lastEntry());
+      lastEntries.keySet().retainAll(listParticipants());
+      Members members = ForcedMembers.chooseMembers(newestState.membership(), lastEntries);
+      setLowerBound(new Membership(members, List.of()), round);
+      host.forceMembers(members);
     }
-    // A partly copied log may end before the group grew, where no other voter would be asked.
-    boolean hasGrown =
-        voters.size() == 1 && knownVoters.size() > 2 && knownMembers.targetVoters().isEmpty();
-    return survey.listSilentNodes(hasGrown ? knownVoters : knownMembers.targetVoters());
   }
 
-  /** Such voters would start a new log, while the learners go on serving the old state. */
-  private boolean hasEveryVoterLostItsLog() {
-    return mustConsiderNonVoters()
-        && countEmptyVoters() == getMembership().listAllVoters().size()
-        && !newestState.lastEntry().equals(LogPosition.EMPTY);
+  /** Returns what the first lower bound waits for besides the voters' replies, or null. */
+  private @Nullable Wait findWait() {
+    Wait emptyMajorityWait = findEmptyMajorityWait();
+    if (emptyMajorityWait != null) {
+      return emptyMajorityWait;
+    }
+    Set<Integer> voters = newestState.membership().listAllVoters();
+    if (voters.equals(Set.of(nodeId)) && knownMembers.replicaCount() > 1) {
+      return new Wait(
+          "this node is the only voter on its disk, which may be a copy from before other nodes were added; start those nodes, or start this one with --trust-disk",
+          Set.of());
+    }
+    if (isFounding() && voters.stream().noneMatch(round::hasRestoredReply)) {
+      voters.removeIf(id -> id == nodeId || round.hasNonEmptyReply(id));
+      if (!voters.isEmpty()) {
+        return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
+      }
+    }
+    // Voters that are not restored may all have forgotten the change to the target voters.
+    Set<Integer> targets = round.listSilentNodes(knownMembers.targetVoters());
+    if (!targets.isEmpty()
+        && knownMembers.members().voters().size() > 1
+        && round.hasMatchingMajority(
+            newestState.membership().members().voters(), true, reply -> !reply.isRestored())) {
+      return new Wait(
+          "most voters have restarted; waiting for the log positions of nodes "
+              + targets
+              + ", which may have become voters",
+          targets);
+    }
+    return null;
   }
 
-  /** Returns the number of voters with an empty disk, or 0 unless this replica's is empty. */
-  private long countEmptyVoters() {
-    return host.readState().isEmpty()
-        ? survey.countWithSelf(getMembership().listAllVoters(), reply -> reply.state().isEmpty())
-        : 0;
+  /** Empty voters that form a majority may only found a group, and only if no learner has a log. */
+  private @Nullable Wait findEmptyMajorityWait() {
+    if (newestState.membership().listVoterSets().stream()
+        .noneMatch(voters -> round.hasMatchingMajority(voters, isEmpty, PositionReply::isEmpty))) {
+      return null;
+    }
+    Set<Integer> learners = round.listSilentNodes(newestState.membership().members().learners());
+    if (!learners.isEmpty()) {
+      return new Wait(
+          "most voters have an empty disk; waiting for nodes "
+              + learners
+              + " to confirm that the cluster is new or has the same voters",
+          learners);
+    }
+    return isFounding()
+        ? null
+        : new Wait(
+            "most voters have an empty disk, but another node has data or had it, so acknowledged writes may be lost; see --force-members",
+            Set.of());
   }
 
-  private void setFloor(Survey... surveys) {
-    Membership membership = getMembership();
+  private boolean isFounding() {
+    return newestState.lastEntry().equals(LogPosition.EMPTY);
+  }
+
+  private void setLowerBound(Membership membership, QueryRound... rounds) {
     long term = readKnownState().term();
     LogPosition position = getKnownPosition();
-    for (Survey completedSurvey : surveys) {
+    for (QueryRound completedRound : rounds) {
       // Only voters count: a learner may hold entries that no possible leader has.
       for (int voter : membership.listAllVoters()) {
-        PositionReply reply = completedSurvey.getReplies().get(voter);
+        PositionReply reply = completedRound.getReplies().get(voter);
         if (reply != null) {
           term = Math.max(term, reply.state().term());
           position = LogPosition.max(position, reply.state().lastEntry());
         }
       }
     }
-    if (floor == null) {
-      floor = new Floor(term, position, membership);
+    if (lowerBound == null) {
+      lowerBound = new RecoveryLowerBound(term, position, membership);
       host.adoptTerm(term);
-      if (!survivors.isEmpty()) {
-        host.forceMembers(membership.members());
-      }
-    } else if (!position.isAtLeast(floor.position())) {
-      floor = new Floor(floor.term(), position, membership);
+      isEmpty = false;
+    } else if (!position.isAtLeast(lowerBound.position())) {
+      lowerBound = new RecoveryLowerBound(lowerBound.term(), position, membership);
     }
   }
 }

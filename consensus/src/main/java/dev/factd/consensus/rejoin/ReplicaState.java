@@ -16,8 +16,12 @@ public record ReplicaState(
     LogPosition lastEntry,
     Membership membership,
     Set<Integer> earlierVoters) {
-  /** Returns whether the replica has neither voted nor stored an entry. */
+  /**
+   * Returns whether the replica has neither stored an entry nor adopted a term from other voters.
+   * The only voter of a group may raise its term by itself.
+   */
   boolean isEmpty() {
-    return term == 0 && lastEntry.equals(LogPosition.EMPTY);
+    return lastEntry.equals(LogPosition.EMPTY)
+        && (term == 0 || membership.listAllVoters().size() == 1);
   }
 }

@@ -93,9 +93,9 @@ final class RejoinSimulation {
       case 5, 6 -> {
         // The replica that has just made a promise is the most dangerous one to lose.
         restartWithRandomDisk(random.nextInt(3) == 0 ? nodeId : lastResponderId);
-        runTicks(isDeliverable, random.nextInt(8) == 0 ? 1 : Rejoin.SURVEY_TIMEOUT_TICKS + 1);
+        runTicks(isDeliverable, random.nextInt(8) == 0 ? 1 : Rejoin.ROUND_TIMEOUT_TICKS + 1);
       }
-      case 7 -> runTicks(isDeliverable, random.nextInt(2 * Rejoin.SURVEY_TIMEOUT_TICKS));
+      case 7 -> runTicks(isDeliverable, random.nextInt(2 * Rejoin.ROUND_TIMEOUT_TICKS));
       case 8 -> backups.get(nodeId).add(replicas.get(nodeId).readDisk());
       default -> {
         if (!network.isEmpty()) {

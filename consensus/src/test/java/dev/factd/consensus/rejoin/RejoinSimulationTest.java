@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RejoinSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("rejoin.seedCount", 1_000);
   private static final int PHASE_COUNT = 200;
-  private static final int RECOVERY_TICKS = 3 * Rejoin.SURVEY_TIMEOUT_TICKS;
+  private static final int RECOVERY_TICKS = 3 * Rejoin.ROUND_TIMEOUT_TICKS;
 
   @ParameterizedTest
   @CsvSource({"1, 1", "2, 0", "3, 0", "3, 2", "4, 0", "5, 0", "5, 1"})
@@ -64,7 +64,7 @@ class RejoinSimulationTest {
 
   /** Node 3 replies before it gets the entry, and the leader after it has lost its own disk. */
   @Test
-  void secondSurveyFindsEntryThatMovedBetweenReplies() {
+  void secondRoundFindsEntryThatMovedBetweenReplies() {
     RejoinSimulation simulation = startWithLeaderZero(Defect.NONE);
     simulation.replicas.get(0).appendEntry();
     deliverAmong(simulation, 0, 1);
@@ -140,6 +140,7 @@ class RejoinSimulationTest {
 
   private static RejoinSimulation startWithLeaderZero(Defect defect) {
     RejoinSimulation simulation = new RejoinSimulation(0, 5, 0, defect);
+    simulation.runTicks(_ -> true, RECOVERY_TICKS);
     simulation.runUntilRecovered();
     assertThat(simulation.replicas.get(0).isLeader()).isTrue();
     return simulation;

@@ -43,7 +43,7 @@ class ReopenedReplicaTest {
   @Test
   void restartedMajorityWaitsForTheTargetOfAMove() {
     CommittedMembers moving =
-        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters());
+        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters(), 3);
     openReplica(0, 4, OLD_MEMBERS, moving, Set.of());
     openReplica(1, 0, OLD_MEMBERS, moving, Set.of());
 
@@ -58,21 +58,21 @@ class ReopenedReplicaTest {
     openReplica(2, 13, NEW_MEMBERS, grown, Set.of()).rejoin.trustDisk();
     openReplica(3, 13, NEW_MEMBERS, grown, Set.of()).rejoin.trustDisk();
 
-    runSurveysAmong(Set.of(0, 2, 3));
+    runRoundsAmong(Set.of(0, 2, 3));
 
     assertThat(host.rejoin.isRestored()).isFalse();
     assertThat(host.mayVoteFor(3)).isTrue();
   }
 
   @Test
-  void surveyFindsTheTargetAfterTheMoveHasDeletedAnOldVoter() {
+  void roundFindsTheTargetAfterTheMoveHasDeletedAnOldVoter() {
     CommittedMembers moving =
-        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters());
+        new CommittedMembers(OLD_MEMBERS, LogPosition.EMPTY, NEW_MEMBERS.voters(), 3);
     ScriptedHost emptyHost = openReplica(0, 0, OLD_MEMBERS, moving, Set.of());
     ScriptedHost laggingHost = openReplica(2, 9, OLD_MEMBERS, moving, Set.of());
     openReplica(3, 13, NEW_MEMBERS, moving, Set.of()).rejoin.trustDisk();
 
-    runSurveysAmong(Set.of(0, 2, 3));
+    runRoundsAmong(Set.of(0, 2, 3));
 
     assertThat(List.of(emptyHost, laggingHost)).allMatch(host -> host.mayVoteFor(3));
   }
@@ -80,10 +80,10 @@ class ReopenedReplicaTest {
   @Test
   void groupOfOneDoesNotWaitForTheTargetOfAMove() {
     Members single = new Members(List.of(0), List.of());
-    CommittedMembers moving = new CommittedMembers(single, LogPosition.EMPTY, List.of(3));
+    CommittedMembers moving = new CommittedMembers(single, LogPosition.EMPTY, List.of(3), 1);
     ScriptedHost host = openReplica(0, 4, single, moving, Set.of());
 
-    runSurveysAmong(Set.of(0));
+    runRoundsAmong(Set.of(0));
 
     assertThat(host.rejoin.isRestored()).isTrue();
   }
@@ -98,31 +98,31 @@ class ReopenedReplicaTest {
 
   /** Node 1 may hold a vote that node 0 has forgotten, and node 2 still takes it as a voter. */
   @Test
-  void surveyFencesAVoterThatOnlyALaggingLogNames() {
+  void roundFencesAVoterThatOnlyALaggingLogNames() {
     openReplica(0, 4, OLD_MEMBERS, MOVED, Set.of());
     openReplica(1, 9, OLD_MEMBERS, FOUNDING, Set.of());
     openReplica(2, 9, OLD_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
     openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
 
-    runSurveysAmong(Set.of(0, 2, 3));
+    runRoundsAmong(Set.of(0, 2, 3));
     assertThat(hosts.get(0).mayVoteFor(3)).isTrue();
     assertThat(hosts.get(2).mayVoteFor(1)).isFalse();
 
-    runSurveysAmong(Set.of(1, 2));
+    runRoundsAmong(Set.of(1, 2));
     assertThat(hosts.get(2).mayVoteFor(1)).isTrue();
   }
 
   /** Node 2 lags behind both the addition and the removal of node 1, so no membership names it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void surveyFencesAVoterUntilItsRemovalIsCommitted(boolean isCommitted) {
+  void roundFencesAVoterUntilItsRemovalIsCommitted(boolean isCommitted) {
     openReplica(0, 4, NEW_MEMBERS, FOUNDING, Set.of());
     openReplica(1, 12, OLD_MEMBERS, FOUNDING, Set.of());
     openReplica(2, 4, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
     openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
     hosts.get(3).earlierVoters = isCommitted ? Set.of() : Set.of(0, 1, 2, 3);
 
-    runSurveysAmong(Set.of(0, 2, 3));
+    runRoundsAmong(Set.of(0, 2, 3));
 
     assertThat(hosts.get(0).mayVoteFor(3)).isTrue();
     assertThat(hosts.get(2).mayVoteFor(1)).isEqualTo(isCommitted);
@@ -134,7 +134,7 @@ class ReopenedReplicaTest {
     openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
     openReplica(1, 9, OLD_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
     ScriptedHost host = openReplica(2, 13, OLD_MEMBERS, FOUNDING, Set.of());
-    runSurveysAmong(Set.of(0, 1, 2));
+    runRoundsAmong(Set.of(0, 1, 2));
 
     assertThat(host.rejoin.admitLeader(0, 1, 11)).isTrue();
 
@@ -155,11 +155,52 @@ class ReopenedReplicaTest {
     CommittedMembers laterMove = new CommittedMembers(NEW_MEMBERS, new LogPosition(5, 12));
     ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, laterMove, Set.of(0));
 
-    runSurveysAmong(Set.of(0));
+    runRoundsAmong(Set.of(0));
 
     assertThat(host.rejoin.isRestored()).isTrue();
     assertThat(host.members.voters()).containsExactly(0);
-    assertThat(host.term).isEqualTo(5);
+    assertThat(host.term).isGreaterThan(5);
+  }
+
+  /** Otherwise a paused survivor would drop the voters that were added since. */
+  @Test
+  void lateSurvivorDoesNotForceMembersAfterTheEpochHasStarted() {
+    ScriptedHost lateHost = openReplica(0, 4, OLD_MEMBERS, FOUNDING, Set.of(0, 2));
+    for (int nodeId : List.of(2, 3)) {
+      openReplica(nodeId, Math.toIntExact(lateHost.term + 5), NEW_MEMBERS, FOUNDING, Set.of())
+          .rejoin
+          .trustDisk();
+    }
+    runRoundsAmong(Set.of(0, 2, 3));
+    assertThat(lateHost.members).isEqualTo(OLD_MEMBERS);
+    assertThat(lateHost.rejoin.admitLeader(3, lateHost.term, 0)).isTrue();
+  }
+
+  @Test
+  void loneVoterOfAGroupOfThreeWaitsUntilANewerVoterContactsIt() {
+    Members single = new Members(List.of(0), List.of());
+    ScriptedHost host =
+        openReplica(
+            0, 4, single, new CommittedMembers(single, LogPosition.EMPTY, List.of(), 3), Set.of());
+    openReplica(2, 13, NEW_MEMBERS, FOUNDING, Set.of());
+    openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of());
+    runRoundsAmong(Set.of(0));
+    assertThat(host.rejoin.describeWait()).contains("--trust-disk");
+
+    assertThat(host.mayVoteFor(3)).isFalse();
+    runRoundsAmong(Set.of(0, 2, 3));
+    assertThat(host.mayVoteFor(3)).isTrue();
+    assertThat(host.rejoin.isRestored()).isFalse();
+  }
+
+  @Test
+  void emptyMajorityDoesNotElectTheOnlyLogWhichMayLag() {
+    ScriptedHost host = openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(1, 0, OLD_MEMBERS, FOUNDING, Set.of());
+    openReplica(2, 9, OLD_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
+    runRoundsAmong(Set.of(0, 1, 2));
+    assertThat(host.mayVoteFor(2)).isFalse();
+    assertThat(host.rejoin.describeWait()).contains("most voters have an empty disk");
   }
 
   private void assertThatOnlyNewVoterIsElectable(Members laggingMembers) {
@@ -167,16 +208,16 @@ class ReopenedReplicaTest {
     openReplica(3, 13, NEW_MEMBERS, FOUNDING, Set.of()).rejoin.trustDisk();
     List<ScriptedHost> damagedHosts = List.of(hosts.get(0), hosts.get(1));
 
-    runSurveysAmong(Set.of(0, 1, 2));
+    runRoundsAmong(Set.of(0, 1, 2));
     assertThat(damagedHosts)
         .noneMatch(host -> host.mayVoteFor(2))
         .allMatch(host -> host.rejoin.describeWait().contains("[3]"));
 
-    runSurveysAmong(Set.of(0, 1, 2, 3));
+    runRoundsAmong(Set.of(0, 1, 2, 3));
     assertThat(damagedHosts).allMatch(host -> host.mayVoteFor(3));
 
-    // Later surveys must not lower the floor.
-    runSurveysAmong(Set.of(0, 1, 2));
+    // Later query rounds must not lower the lower bound.
+    runRoundsAmong(Set.of(0, 1, 2));
     assertThat(damagedHosts).noneMatch(host -> host.mayVoteFor(2));
   }
 
@@ -186,10 +227,12 @@ class ReopenedReplicaTest {
     return hosts.get(nodeId);
   }
 
-  /** Runs three survey timeouts, and drops the messages to other nodes than {@code nodeIds}. */
-  private void runSurveysAmong(Set<Integer> nodeIds) {
+  /**
+   * Runs three query round timeouts, and drops the messages to other nodes than {@code nodeIds}.
+   */
+  private void runRoundsAmong(Set<Integer> nodeIds) {
     reachableIds = nodeIds;
-    for (int tick = 0; tick < 3 * Rejoin.SURVEY_TIMEOUT_TICKS; tick++) {
+    for (int tick = 0; tick < 3 * Rejoin.ROUND_TIMEOUT_TICKS; tick++) {
       nodeIds.forEach(nodeId -> hosts.get(nodeId).rejoin.onTick());
       while (!messages.isEmpty()) {
         messages.remove().run();
@@ -213,7 +256,7 @@ class ReopenedReplicaTest {
       this.members = members;
       term = entryCount == 0 ? 0 : 1;
       lastEntry = new LogPosition(term, entryCount);
-      rejoin = new Rejoin(nodeId, known, survivors, 1, this);
+      rejoin = new Rejoin(nodeId, known, new RecoveryOverride(false, survivors, 0), 1, this);
     }
 
     boolean mayVoteFor(int candidateId) {

@@ -62,7 +62,7 @@ final class SimulatedReplica implements Rejoin.Host {
         new Rejoin(
             nodeId,
             CommittedMembers.createFounding(simulation.members),
-            Set.of(),
+            RecoveryOverride.NONE,
             simulation.random.nextLong(),
             this);
     if (defect == Defect.TRUSTS_DISK) {
@@ -146,6 +146,7 @@ final class SimulatedReplica implements Rejoin.Host {
             ? new ReplicaState(
                 0, state.isLeaderOrCandidate(), state.lastEntry(), state.membership(), Set.of())
             : state,
+        reply.isEmpty(),
         reply.isRestored() || defect == Defect.COUNTS_UNRESTORED_REPLIES,
         reply.fencedNodes());
   }

@@ -17,6 +17,7 @@ import java.util.Set;
  * @param sweepIntervalMillis how often tombstones are dropped
  * @param deadNodeTimeoutMillis the silence after which a node's replicas are rebuilt elsewhere
  * @param survivorIds if not empty, the operator's list of the only nodes that still exist
+ * @param isDiskTrusted whether an empty node joins other nodes that have all restarted
  */
 public record NodeConfig(
     int nodeId,
@@ -27,7 +28,8 @@ public record NodeConfig(
     long maxStaleFactCount,
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
-    Set<Integer> survivorIds) {
+    Set<Integer> survivorIds,
+    boolean isDiskTrusted) {
   public static final long DEFAULT_OUTBOX_QUOTA_BYTES = 1L << 30;
   public static final long DEFAULT_SWEEP_INTERVAL_MILLIS = 60_000;
   public static final long DEFAULT_DEAD_NODE_TIMEOUT_MILLIS = 600_000;

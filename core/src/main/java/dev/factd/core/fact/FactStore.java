@@ -6,6 +6,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.RecordTable;
+import dev.factd.protocol.NoticeBatch;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -161,6 +162,19 @@ public final class FactStore {
 
   void recordSweep(long revision) {
     sweptRevision = Math.max(sweptRevision, revision);
+  }
+
+  /**
+   * Continues with versions after {@code epoch}. The shard may also have lost a sweep whose
+   * tombstones are gone. It needs no stale marks for them, because the epoch makes every fact
+   * stale.
+   */
+  public void startEpoch(int shard, long epoch) {
+    long version = Math.max(epoch, outbox.getLastVersion() + 1);
+    outbox.appendNotices(
+        version,
+        NoticeBatch.newBuilder().setShard(shard).setLastVersion(version).build().toByteArray());
+    recordSweep(evidence.getDroppedThrough());
   }
 
   /** Frees the storage that garbage collection does not. */

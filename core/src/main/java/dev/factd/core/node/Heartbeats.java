@@ -3,12 +3,11 @@ package dev.factd.core.node;
 import dev.factd.core.health.HeartbeatGossip;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.core.wire.RootLogReport;
 import dev.factd.protocol.NodeInfo;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's heartbeats, and records those of all nodes. Runs on the node loop. */
@@ -40,12 +39,13 @@ final class Heartbeats {
 
   private PeerMessage createMessage() {
     Heartbeat.Builder heartbeat =
-        createHeartbeat()
+        Heartbeat.newBuilder()
+            .setIsServing(member.isServing())
             .setIsReady(member.isReady())
             .setMemoryShortage(member.findMemoryShortage())
             .setHealth(member.health.getReport())
-            .setStableRevision(member.getEvidence().getRevision())
-            .setLayoutGeneration(member.getLayout().getGeneration());
+            .setStableRevision(member.getEvidence().getRevision());
+    member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());
     addLeadership(heartbeat, member.root.getLeadership(), false);
     boolean isBacklogFull =
         member.shards.getReplicas().stream().mapToLong(ShardReplica::getStaleCount).sum()
@@ -59,31 +59,31 @@ final class Heartbeats {
   /** {@code senderId} is the origin of {@code heartbeat}, or has forwarded it. */
   void receiveHeartbeat(int senderId, Heartbeat heartbeat) {
     int originId = heartbeat.getNodeId();
-    if (!member.root.isOpen()) {
-      if (originId == senderId) {
-        // A heartbeat with layout generation 0 asks its receiver for the layout.
-        router.sendMessage(senderId, gossip.createMessage(createHeartbeat()));
-      }
-      return;
-    }
     if (!gossip.acceptHeartbeat(senderId, heartbeat)) {
       return;
     }
-    if (originId == senderId
-        && !heartbeat.getIsReady()
-        && heartbeat.getLayoutGeneration() < member.getLayout().getGeneration()) {
-      router.sendLayout(senderId);
+    if (originId == senderId) {
+      exchangeLayout(senderId, heartbeat);
+    }
+    if (!member.root.isOpen()) {
+      member.layoutExchange.recordHeartbeat(originId, heartbeat);
+      member.openRootIfPermitted();
+      return;
     }
     member.memoryLimits.recordShortage(originId, heartbeat.getMemoryShortage());
     member.directory.recordHeartbeat(originId, heartbeat);
-    failureDetector.recordHeartbeat(originId);
-    member.controller.recordHeartbeat(originId, heartbeat);
+    failureDetector.recordHeartbeat(originId, heartbeat.getIsServing());
     member.root.learnStableRevision(heartbeat.getStableRevision());
   }
 
-  private Heartbeat.Builder createHeartbeat() {
-    List<Integer> voters = member.root.isCaughtUp() ? member.root.getMembers().voters() : List.of();
-    return Heartbeat.newBuilder().setRootLog(RootLogReport.newBuilder().addAllVoters(voters));
+  private void exchangeLayout(int senderId, Heartbeat heartbeat) {
+    ClusterLayout layout = member.getLayout();
+    if (LayoutExchange.shouldSendLayout(layout, member.hasJoined(), heartbeat)) {
+      router.sendLayout(senderId);
+    } else if (!member.hasJoined() && heartbeat.getLayoutGeneration() > layout.getGeneration()) {
+      // This asks for the layout of a sender that this node's layout may lack.
+      router.sendMessage(senderId, createMessage());
+    }
   }
 
   private static void addLeadership(

@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import com.google.common.collect.Sets;
 import dev.factd.consensus.Members;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.placement.ClusterObservation;
@@ -10,12 +11,10 @@ import dev.factd.core.placement.NodeHealth;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.ClusterLayout;
-import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.ChangeMembershipRequest;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +28,6 @@ final class LayoutController {
   private final RootReplica root;
   private final LeaderDirectory directory;
   private final FailureDetector failureDetector;
-  private final Map<Integer, Heartbeat> lastHeartbeats = new HashMap<>();
 
   // These belong to one term.
   private long term;
@@ -48,13 +46,9 @@ final class LayoutController {
     this.failureDetector = failureDetector;
   }
 
-  void recordHeartbeat(int senderId, Heartbeat heartbeat) {
-    lastHeartbeats.put(senderId, heartbeat);
-  }
-
   /** Drops a request that cannot be logged now: its origin validates it and sends it again. */
   void receiveRequest(ChangeMembershipRequest request) {
-    if (mayPropose() && root.getSurvivorIds().isEmpty()) {
+    if (mayPropose()) {
       try {
         MembershipChanges.applyRequest(root.getLayout(), request).ifPresent(this::proposeLayout);
       } catch (RequestException _) {
@@ -69,19 +63,20 @@ final class LayoutController {
     }
     ClusterLayout layout = root.getLayout();
     Members members = root.getMembers();
-    if (!root.getSurvivorIds().isEmpty()) {
-      proposeLayout(
-          MembershipChanges.dropLostNodes(layout, root.getSurvivorIds(), members.voters()));
-      return;
-    }
+
     if (certifiedGeneration < layout.getGeneration()) {
       certifiedGeneration = layout.getGeneration();
       plannedObservation = null;
       root.appendEntry(
           RootEntry.newBuilder().setStableRevision(root.getTable().getRevision()).build());
     }
-    if (!members.equals(Layouts.getRootMembers(layout))) {
-      root.getGroup().changeMembers(Layouts.getRootMembers(layout));
+    Members target =
+        failureDetector
+            .createDemotionPolicy(layout)
+            .applyDemotions(
+                Layouts.getRootMembers(layout), members.voters(), layout.getVotersList());
+    if (!members.equals(target)) {
+      root.getGroup().changeMembers(target);
     }
     ClusterObservation observation = observeCluster(layout, members);
     if (!observation.equals(plannedObservation)) {
@@ -108,7 +103,10 @@ final class LayoutController {
     return hasPlannedChanges
         || layout.getLeavingNodesCount() > 0
         || (leadership != null
-            && !Set.copyOf(leadership.getVotersList()).equals(Set.copyOf(layout.getVotersList())));
+            && !Sets.symmetricDifference(
+                    Set.copyOf(leadership.getVotersList()), Set.copyOf(layout.getVotersList()))
+                .stream()
+                .allMatch(id -> failureDetector.getHealth(id).isSilent()));
   }
 
   /** Returns whether this node leads, and the stable layout is the last one in its log. */
@@ -149,15 +147,6 @@ final class LayoutController {
                 leadership.getReachedPosition()));
       }
     }
-    Set<Integer> laggingVoters = new HashSet<>(members.voters());
-    laggingVoters.removeIf(voter -> hasReportedVoters(voter, members.voters()));
-    return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), laggingVoters, reports);
-  }
-
-  /** A node of 0.2.0 reports no voters, and must not block their changes. */
-  private boolean hasReportedVoters(int nodeId, List<Integer> voters) {
-    Heartbeat heartbeat = lastHeartbeats.get(nodeId);
-    return heartbeat != null
-        && (!heartbeat.hasRootLog() || heartbeat.getRootLog().getVotersList().equals(voters));
+    return new ClusterObservation(nodeHealth, Set.copyOf(members.voters()), reports);
   }
 }

@@ -55,6 +55,7 @@ final class Member implements ShardHost, RootListener {
   final Heartbeats heartbeats;
   final MemoryLimits memoryLimits;
   final HealthMonitor health;
+  final LayoutExchange layoutExchange;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -72,6 +73,7 @@ final class Member implements ShardHost, RootListener {
     this.loop = environment.getNodeLoop();
     ClusterLayout savedLayout = environment.getSavedLayout();
     this.layout = savedLayout.getGeneration() > 0 ? savedLayout : Genesis.createLayout(config);
+    this.layoutExchange = new LayoutExchange(config);
     this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);
     this.calls = new ShardCalls(loop, directory, router::sendMessage, random.nextLong());
@@ -148,12 +150,13 @@ final class Member implements ShardHost, RootListener {
     return hasOpenedShards && !isRemoved;
   }
 
+  boolean isServing() {
+    return hasJoined() && root.isCaughtUp() && getBarrier().isHealthy();
+  }
+
+  /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */
   boolean isReady() {
-    return hasJoined()
-        && !isStopping
-        && root.isCaughtUp()
-        && getBarrier().isHealthy()
-        && replicas.hasCaughtUp();
+    return isServing() && !isStopping && replicas.hasCaughtUp() && !replicas.isDemoted();
   }
 
   private void tick() {
@@ -164,8 +167,12 @@ final class Member implements ShardHost, RootListener {
     environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
     calls.tick(getBarrier().isHealthy());
-    // An old disk replays old layouts, so replicas open only after a barrier.
-    if (!hasOpenedShards && getBarrier().isHealthy() && getEvidence().getRevision() > 0) {
+    // An old disk replays old layouts, so replicas open only after a barrier. A layout that is
+    // still older than the saved one is from another history, and must not delete replicas.
+    if (!hasOpenedShards
+        && getBarrier().isHealthy()
+        && getEvidence().getRevision() > 0
+        && root.getLayout().getGeneration() >= layout.getGeneration()) {
       hasOpenedShards = true;
       adoptLayout(root.getLayout());
     }
@@ -180,7 +187,7 @@ final class Member implements ShardHost, RootListener {
       health.tick();
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
-      replicas.advanceMoves();
+      replicas.advanceMoves(failureDetector.createDemotionPolicy(layout));
     }
     if (++tickCount % TICKS_PER_BALANCING == 0) {
       replicas.balanceLeaders();
@@ -198,10 +205,16 @@ final class Member implements ShardHost, RootListener {
       leaveCluster();
     } else if (hasOpenedShards) {
       replicas.updateReplicas();
-    } else if (!root.isOpen() && next.getGeneration() > 0) {
-      root.open(environment, next, config.survivorIds());
+    } else {
+      openRootIfPermitted();
     }
     environment.updateLayout(next);
+  }
+
+  void openRootIfPermitted() {
+    if (!isRemoved && !root.isOpen() && layoutExchange.mayOpenRoot(layout)) {
+      root.open(environment, layout, config.survivorIds());
+    }
   }
 
   private void leaveCluster() {
@@ -219,8 +232,9 @@ final class Member implements ShardHost, RootListener {
 
   /** Accepts another node's layout if this node cannot get it from its own root replica. */
   void receiveLayout(ClusterLayout received) {
-    if (Layouts.isFormerNode(received, config.nodeId())
-        || (!hasOpenedShards && received.getGeneration() > layout.getGeneration())) {
+    boolean isNewer =
+        received.getGeneration() > layout.getGeneration() || !Layouts.isCommitted(layout);
+    if (isNewer && (!hasOpenedShards || Layouts.isFormerNode(received, config.nodeId()))) {
       adoptLayout(received);
     }
   }
@@ -245,7 +259,7 @@ final class Member implements ShardHost, RootListener {
   @Override
   public void onLayoutChange(ClusterLayout next) {
     // A replay passes through layouts that are older than the saved one.
-    if (hasOpenedShards || next.getGeneration() > layout.getGeneration()) {
+    if (next.getGeneration() > layout.getGeneration()) {
       adoptLayout(next);
     }
   }

@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.Environment;
+import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
@@ -8,6 +9,7 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
+import java.util.Collections;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +70,11 @@ final class ReplicaManager {
   private void openReplica(int shard, Placement placement) {
     ShardReplica replica =
         new ShardReplica(
-            shard, placement, host, environment.getShardLoop(shard), random.nextLong());
+            shard,
+            Layouts.getShardMembers(placement, layoutSupplier.get().getReplicaCount()),
+            host,
+            environment.getShardLoop(shard),
+            random.nextLong());
     replica.open(environment.getConsensusFactory(), placement.getReplicas(0));
     shards.setReplica(shard, replica);
   }
@@ -77,17 +83,37 @@ final class ReplicaManager {
   boolean hasCaughtUp() {
     ClusterLayout layout = layoutSupplier.get();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      if (layout.getShards(shard).getReplicasList().contains(nodeId)
-          && Layouts.getDesiredReplicas(layout.getShards(shard)).contains(nodeId)
-          && host.getLocalStore(shard) == null) {
+      if (isPermanentReplica(layout.getShards(shard)) && host.getLocalStore(shard) == null) {
         return false;
       }
     }
     return true;
   }
 
-  /** Takes the next step of each move in a shard that this node leads. */
-  void advanceMoves() {
+  /** Returns whether a group's leader reports voters without this node, though it should vote. */
+  boolean isDemoted() {
+    ClusterLayout layout = layoutSupplier.get();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      if (isPermanentReplica(layout.getShards(shard))
+          && lacksVote(LeaderDirectory.getGroupId(shard))) {
+        return true;
+      }
+    }
+    return layout.getVotersList().contains(nodeId) && lacksVote(LeaderDirectory.ROOT_GROUP);
+  }
+
+  private boolean isPermanentReplica(Placement placement) {
+    return placement.getReplicasList().contains(nodeId)
+        && Layouts.getDesiredReplicas(placement).contains(nodeId);
+  }
+
+  private boolean lacksVote(int groupId) {
+    Leadership leadership = directory.getLeadership(groupId);
+    return leadership != null && !leadership.getVotersList().contains(nodeId);
+  }
+
+  /** Takes the next step of each move, demotion and promotion in a shard that this node leads. */
+  void advanceMoves(DemotionPolicy demotions) {
     for (ShardReplica replica : shards.getReplicas()) {
       Leadership leadership = replica.getLeadership();
       if (leadership == null) {
@@ -97,9 +123,10 @@ final class ReplicaManager {
       Placement placement = layoutSupplier.get().getShards(shard);
       // A step of an abandoned move may commit late, so the voters are checked without a move too.
       if (Layouts.isMoving(placement)
+          || !Collections.disjoint(leadership.getVotersList(), demotions.silentNodeIds())
           || !Set.copyOf(leadership.getVotersList())
               .equals(Set.copyOf(placement.getReplicasList()))) {
-        replica.followPlacement(() -> layoutSupplier.get().getShards(shard));
+        replica.followPlacement(() -> layoutSupplier.get().getShards(shard), demotions);
       }
     }
   }

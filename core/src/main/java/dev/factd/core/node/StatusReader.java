@@ -85,6 +85,12 @@ final class StatusReader {
                               .getDescription())
                       .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
               member.root.fillStatus(status);
+              if (!member.root.isOpen()) {
+                status
+                    .getRootBuilder()
+                    .setIsRecovering(true)
+                    .setRecoveryDetail(member.layoutExchange.describeWait());
+              }
               return status.build();
             },
             member.loop);

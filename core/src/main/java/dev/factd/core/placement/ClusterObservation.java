@@ -12,13 +12,11 @@ import java.util.function.IntFunction;
  * The input of {@link LayoutPlanner}, besides the layout.
  *
  * @param rootVoters the committed voters of the root group's log
- * @param laggingRootVoters those whose own replica is not known to have {@code rootVoters}
  * @param shardReports by shard; a shard without a known leader has none
  */
 public record ClusterObservation(
     Map<Integer, NodeHealth> nodeHealth,
     Set<Integer> rootVoters,
-    Set<Integer> laggingRootVoters,
     Map<Integer, ShardReport> shardReports) {
 
   /**
@@ -42,8 +40,7 @@ public record ClusterObservation(
           shard,
           new ShardReport(voters, layout.getGeneration(), EntryPosition.getDefaultInstance()));
     }
-    return new ClusterObservation(
-        nodeHealth, Set.copyOf(layout.getVotersList()), Set.of(), reports);
+    return new ClusterObservation(nodeHealth, Set.copyOf(layout.getVotersList()), reports);
   }
 
   NodeHealth getHealth(int nodeId) {

@@ -27,12 +27,18 @@ public final class Layouts {
   }
 
   /** Returns the members of a shard when its last move ended, and the target of the next. */
-  public static CommittedMembers getShardMembers(Placement placement) {
+  public static CommittedMembers getShardMembers(Placement placement, int replicaCount) {
     EntryPosition position = placement.getReplicasPosition();
     return new CommittedMembers(
         new Members(placement.getReplicasList(), List.of()),
         new LogPosition(position.getTerm(), position.getIndex()),
-        placement.getTargetList());
+        placement.getTargetList(),
+        replicaCount);
+  }
+
+  /** Returns whether a root log has committed {@code layout}, which no node then merely assumes. */
+  public static boolean isCommitted(ClusterLayout layout) {
+    return layout.getClusterUid() != 0;
   }
 
   /** Returns whether the node was a member once, and can never be one again. */

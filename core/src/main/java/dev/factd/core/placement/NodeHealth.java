@@ -6,12 +6,12 @@ public enum NodeHealth {
   READY,
   /** It is starting, catching up or stopping, or has been silent only briefly. */
   UNREADY,
-  /** It has been silent for so long that a move to it is abandoned. */
+  /** It has been silent for so long that it is demoted, and a move to it is abandoned. */
   UNREACHABLE,
   /** It has been silent for the dead node timeout, so its replicas are rebuilt elsewhere. */
   DEAD;
 
-  boolean isSilent() {
+  public boolean isSilent() {
     return this == UNREACHABLE || this == DEAD;
   }
 }

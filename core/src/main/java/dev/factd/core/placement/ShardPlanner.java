@@ -84,7 +84,8 @@ final class ShardPlanner {
       return;
     }
     for (int nodeId : Layouts.subtract(target, report.voters())) {
-      if (pool.isSilent(nodeId)) {
+      // A silent node among the old replicas is only demoted.
+      if (pool.isSilent(nodeId) && !placement.getReplicasList().contains(nodeId)) {
         findBestMove(target, nodeId).ifPresent(move -> startMove(shard, move));
         return;
       }

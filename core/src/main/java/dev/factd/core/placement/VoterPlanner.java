@@ -17,23 +17,17 @@ final class VoterPlanner {
       ClusterLayout layout, ClusterObservation observation, NodePool pool) {
     Set<Integer> logVoters = observation.rootVoters();
     List<Integer> voters = layout.getVotersList();
+    List<Integer> missingIds = voters.stream().filter(id -> !logVoters.contains(id)).toList();
+    if (!voters.containsAll(logVoters) || !missingIds.stream().allMatch(pool::isSilent)) {
+      // The log has not followed the last step. It never includes a silent node, which is demoted.
+      return voters;
+    }
     List<Integer> next;
-    if (!logVoters.equals(Set.copyOf(voters))) {
-      // The log has not followed the last step, and never will if it waits for a silent node.
+    if (voters.size() > layout.getReplicaCount()) {
       next =
-          voters.stream()
-              .filter(id -> !logVoters.contains(id) && pool.isSilent(id))
-              .findFirst()
-              .map(id -> Layouts.subtract(voters, List.of(id)))
-              .orElse(voters);
-    } else if (voters.size() > layout.getReplicaCount()) {
-      next = removeWorstVoter(voters, pool);
-      // A voter that lacks the addition would revive the old voters, together with the wiped disk
-      // of the removed one and one lost disk.
-      if (next.stream()
-          .anyMatch(id -> observation.laggingRootVoters().contains(id) && !pool.isEvicted(id))) {
-        return voters;
-      }
+          missingIds.isEmpty()
+              ? removeWorstVoter(voters, pool)
+              : Layouts.subtract(voters, missingIds.subList(0, 1));
     } else {
       next = findAddition(layout, pool).map(id -> Layouts.append(voters, id)).orElse(voters);
     }

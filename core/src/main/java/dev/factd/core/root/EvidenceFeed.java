@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -66,7 +65,6 @@ final class EvidenceFeed {
   private long knownStableRevision;
 
   private List<Integer> initialVoters = List.of();
-  private List<Integer> survivorIds = List.of();
 
   EvidenceFeed(int nodeId, RootState state, EventLoop loop, Applier applier) {
     this.nodeId = nodeId;
@@ -80,18 +78,8 @@ final class EvidenceFeed {
     initialVoters = voters;
   }
 
-  /** While {@code nodeIds} is not empty, it replaces any voters that include another node. */
-  void setSurvivorIds(Set<Integer> nodeIds) {
-    survivorIds = nodeIds.stream().sorted().toList();
-  }
-
   List<Integer> getVoters() {
-    return applyOverride(
-        state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList());
-  }
-
-  private List<Integer> applyOverride(List<Integer> voters) {
-    return survivorIds.isEmpty() || survivorIds.containsAll(voters) ? voters : survivorIds;
+    return state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList();
   }
 
   long getReceivedRevision() {
@@ -215,8 +203,7 @@ final class EvidenceFeed {
     return revision <= knownStableRevision
         || (isReceivedByMajority(getVoters(), revision)
             && (!state.isLayoutChange(link.decoded())
-                || isReceivedByMajority(
-                    applyOverride(link.decoded().getLayout().getVotersList()), revision)));
+                || isReceivedByMajority(link.decoded().getLayout().getVotersList(), revision)));
   }
 
   private boolean isReceivedByMajority(List<Integer> voters, long revision) {

@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.Cancellation;
@@ -10,6 +11,7 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
@@ -23,6 +25,7 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -104,16 +107,19 @@ public final class RootReplica implements StateMachine {
     survivorIds = survivors;
     members = Layouts.getRootMembers(layout);
     feed.setInitialVoters(layout.getVotersList());
-    feed.setSurvivorIds(survivors);
+    // A survivor that this layout lacks may have the most recent log.
+    Set<Integer> learners = new HashSet<>(members.learners());
+    survivors.stream().filter(id -> !members.voters().contains(id)).forEach(learners::add);
+    CommittedMembers knownMembers =
+        new CommittedMembers(
+            new Members(members.voters(), List.copyOf(learners)),
+            LogPosition.EMPTY,
+            List.of(),
+            layout.getReplicaCount());
     group =
         environment
             .getConsensusFactory()
-            .openGroup(
-                LeaderDirectory.ROOT_GROUP,
-                CommittedMembers.createFounding(members),
-                layout.getVoters(0),
-                this,
-                loop);
+            .openGroup(LeaderDirectory.ROOT_GROUP, knownMembers, layout.getVoters(0), this, loop);
   }
 
   public boolean isOpen() {
@@ -127,11 +133,6 @@ public final class RootReplica implements StateMachine {
   /** Returns the committed members of the log. They follow the layout's voters and nodes. */
   public Members getMembers() {
     return members;
-  }
-
-  /** Returns the operator's list of survivors until a layout has dropped the other nodes. */
-  public Set<Integer> getSurvivorIds() {
-    return survivorIds;
   }
 
   /** Returns the term if this replica leads and all entries of earlier terms are stable. */
@@ -232,7 +233,7 @@ public final class RootReplica implements StateMachine {
     RootState.Applied applied = state.applyEntry(revision, entry);
     listener.onRevision(revision, applied.changedHashes().toLongArray());
     if (isLayoutChange) {
-      adoptVoters();
+      barrier.restartForNewVoters();
       listener.onLayoutChange(state.layout);
     }
     for (int index = 0; index < entry.getWritesCount(); index++) {
@@ -244,25 +245,7 @@ public final class RootReplica implements StateMachine {
     }
   }
 
-  private void adoptVoters() {
-    // The override has had its effect. By the next tick, the layout may have new nodes.
-    if (state.layout.getLostNodesCount() > initialLayout.getLostNodesCount()) {
-      clearSurvivorIds();
-    }
-    barrier.restartForNewVoters();
-  }
-
-  private void clearSurvivorIds() {
-    survivorIds = Set.of();
-    feed.setSurvivorIds(survivorIds);
-  }
-
   public void tick() {
-    if (!survivorIds.isEmpty()
-        && barrier.isHealthy()
-        && survivorIds.containsAll(Layouts.listNodeIds(getLayout()))) {
-      clearSurvivorIds();
-    }
     barrier.getPacing().setNodeCount(getLayout().getNodesCount());
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
@@ -274,10 +257,6 @@ public final class RootReplica implements StateMachine {
 
   public void fillStatus(NodeStatus.Builder status) {
     if (group == null) {
-      status
-          .getRootBuilder()
-          .setIsRecovering(true)
-          .setRecoveryDetail("waiting for 'factd node add'");
       return;
     }
     status
@@ -337,6 +316,28 @@ public final class RootReplica implements StateMachine {
   @Override
   public void onCaughtUp() {
     isCaughtUp = true;
+    // The recovery epoch has dropped the lost nodes. A later epoch must keep the nodes added since.
+    survivorIds = Set.of();
+  }
+
+  @Override
+  public void startEpoch(long epoch) {
+    // The voters that would confirm the stability of the last entries may no longer exist.
+    feed.learnStableRevision(feed.getReceivedRevision());
+    feed.applyStableEntries();
+    ClusterLayout layout =
+        survivorIds.isEmpty()
+            ? getLayout()
+            : MembershipChanges.dropLostNodes(getLayout(), survivorIds, members.voters());
+    // The generation exceeds that of every layout in the lost entries.
+    state.layout =
+        layout.toBuilder()
+            .setGeneration(epoch)
+            .setClusterUid(Layouts.isCommitted(layout) ? layout.getClusterUid() : foundingUid)
+            .build();
+    state.table.setRecoveryEpoch(epoch);
+    state.table.setRevision(epoch);
+    publishReplacedState();
   }
 
   @Override
@@ -359,13 +360,17 @@ public final class RootReplica implements StateMachine {
     // Other nodes may have supplied entries past the snapshot.
     if (contents.header().getRevision() > state.table.getRevision()) {
       contents.replaceState(state);
-      feed.skipThrough(state.table.getRevision());
-      adoptVoters();
-      pendingWrites.onEvidenceReset();
-      listener.onLayoutChange(getLayout());
-      listener.onEvidenceReset();
+      publishReplacedState();
     }
     contents.unstableEntries().forEach(feed::receiveEntry);
     exchange.advance();
+  }
+
+  private void publishReplacedState() {
+    feed.skipThrough(state.table.getRevision());
+    barrier.restartForNewVoters();
+    pendingWrites.onEvidenceReset();
+    listener.onLayoutChange(getLayout());
+    listener.onEvidenceReset();
   }
 }

@@ -10,6 +10,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
@@ -52,12 +53,12 @@ public final class ShardReplica implements StateMachine {
   private long appliedIndex;
 
   public ShardReplica(
-      int shard, Placement placement, ShardHost host, EventLoop loop, long randomSeed) {
+      int shard, CommittedMembers members, ShardHost host, EventLoop loop, long randomSeed) {
     this.shard = shard;
     this.host = host;
     this.loop = loop;
     this.randomSeed = randomSeed;
-    this.members = Layouts.getShardMembers(placement);
+    this.members = members;
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
   }
 
@@ -85,11 +86,15 @@ public final class ShardReplica implements StateMachine {
    * Takes one step toward the shard's desired replicas, if this replica leads. The placement is
    * read after a barrier, so it is at least as new as any that an earlier leader followed.
    */
-  public void followPlacement(Supplier<Placement> placementSupplier) {
+  public void followPlacement(Supplier<Placement> placementSupplier, DemotionPolicy demotions) {
     runAsConfirmedLeader(
         _ -> {
           Placement placement = placementSupplier.get();
-          Members target = new Members(Layouts.getDesiredReplicas(placement), List.of());
+          Members target =
+              demotions.applyDemotions(
+                  new Members(Layouts.getDesiredReplicas(placement), List.of()),
+                  members.members().voters(),
+                  placement.getReplicasList());
           if (target.equals(members.members())) {
             reachedTarget = new ReachedTarget(placement.getGeneration(), members.position());
           } else {
@@ -278,6 +283,11 @@ public final class ShardReplica implements StateMachine {
   @Override
   public void onCaughtUp() {
     isCaughtUp = true;
+  }
+
+  @Override
+  public void startEpoch(long epoch) {
+    store.startEpoch(shard, epoch);
   }
 
   @Override

@@ -92,20 +92,19 @@ class LayoutPlannerTest {
     ClusterLayout layout = planStep(removeNode(createLayout(4, 1), 2), Map.of()).orElseThrow();
     assertThat(layout.getVotersList()).containsExactly(0, 1, 2, 3);
     ClusterObservation observation =
-        new ClusterObservation(
-            observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Set.of(), Map.of());
+        new ClusterObservation(observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Map.of());
     assertThat(LayoutPlanner.planNextLayout(layout, observation)).isEmpty();
   }
 
   @Test
-  void voterIsRemovedOnlyOnceTheRemainingOnesHaveTheAddition() {
-    ClusterLayout layout = planStep(removeNode(createLayout(4, 1), 2), Map.of()).orElseThrow();
-    Map<Integer, NodeHealth> health = observe(layout, Map.of()).nodeHealth();
-    for (int laggingId = 0; laggingId < 4; laggingId++) {
+  void demotedVoterIsReplacedOnlyOnceItIsDead() {
+    ClusterLayout layout = createLayout(4, 1);
+    for (NodeHealth health : List.of(NodeHealth.UNREACHABLE, NodeHealth.DEAD)) {
       ClusterObservation observation =
-          new ClusterObservation(health, Set.of(0, 1, 2, 3), Set.of(laggingId), Map.of());
+          new ClusterObservation(
+              observe(layout, Map.of(2, health)).nodeHealth(), Set.of(0, 1), Map.of());
       assertThat(LayoutPlanner.planNextLayout(layout, observation).orElse(layout).getVotersList())
-          .isEqualTo(laggingId == 2 ? List.of(0, 1, 3) : List.of(0, 1, 2, 3));
+          .isEqualTo(health == NodeHealth.DEAD ? List.of(0, 1, 2, 3) : List.of(0, 1, 2));
     }
   }
 
@@ -190,7 +189,6 @@ class LayoutPlannerTest {
             new ClusterObservation(
                 converged.nodeHealth(),
                 converged.rootVoters(),
-                Set.of(),
                 Map.of(0, new ShardReport(voters, generation, POSITION))))
         .orElse(layout);
   }

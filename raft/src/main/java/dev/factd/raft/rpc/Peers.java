@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.util.Endpoint;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
 import java.util.Collection;
@@ -39,6 +40,20 @@ public final class Peers {
     return new Membership(
         new Members(parseNodeIds(meta.getPeersList()), parseNodeIds(meta.getLearnersList())),
         parseNodeIds(meta.getOldPeersList()));
+  }
+
+  public static SnapshotMeta toSnapshotMeta(LogPosition position, Membership membership) {
+    return SnapshotMeta.newBuilder()
+        .setLastIncludedIndex(position.index())
+        .setLastIncludedTerm(position.term())
+        .addAllPeers(formatPeers(membership.members().voters()))
+        .addAllLearners(formatPeers(membership.members().learners()))
+        .addAllOldPeers(formatPeers(membership.previousVoters()))
+        .build();
+  }
+
+  private static List<String> formatPeers(List<Integer> nodeIds) {
+    return nodeIds.stream().map(id -> toPeerId(id).toString()).toList();
   }
 
   private static List<Integer> parseNodeIds(List<String> peers) {

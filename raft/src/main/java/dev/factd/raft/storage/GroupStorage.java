@@ -3,6 +3,7 @@ package dev.factd.raft.storage;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.raft.rpc.Peers;
 import java.io.File;
 import java.io.IOException;
@@ -80,18 +81,13 @@ public record GroupStorage(
       LogPosition position,
       SnapshotFile.StateWriter state)
       throws IOException {
-    SnapshotMeta.Builder meta =
-        SnapshotMeta.newBuilder()
-            .setLastIncludedIndex(position.index())
-            .setLastIncludedTerm(position.term());
-    members.voters().forEach(id -> meta.addPeers(Peers.toPeerId(id).toString()));
-    members.learners().forEach(id -> meta.addLearners(Peers.toPeerId(id).toString()));
+    SnapshotMeta meta = Peers.toSnapshotMeta(position, new Membership(members, List.of()));
     List<Throwable> errors = new ArrayList<>();
     GroupStorage storage =
         open(new Disk(() -> false, errors::add), dataDirectory, groupId, Long.MAX_VALUE, false);
     try {
       storage.terms.setTerm(position.term());
-      storage.snapshots.saveSnapshot(meta.build(), state);
+      storage.snapshots.saveSnapshot(meta, state);
       storage.log.reset(position.index() + 1);
     } finally {
       storage.log.shutdown();

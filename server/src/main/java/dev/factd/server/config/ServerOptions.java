@@ -3,6 +3,7 @@ package dev.factd.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftSettings;
@@ -10,6 +11,8 @@ import dev.factd.transport.Addresses;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -163,7 +166,7 @@ public final class ServerOptions {
   @Option(
       names = "--trust-disk",
       description =
-          "Recovery, for one start: rejoins without hearing from the other replicas. Loses acknowledged writes if this disk is old.")
+          "Recovery, for one start: ends a wait that 'factd status' reports. Loses acknowledged writes if this disk is old.")
   boolean isDiskTrusted;
 
   @Option(
@@ -284,7 +287,8 @@ public final class ServerOptions {
         maxStaleFactCount,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
-        survivorIds);
+        survivorIds,
+        isDiskTrusted);
   }
 
   /** Returns the recovery flag with its value in a canonical form, or an empty string. */
@@ -301,8 +305,11 @@ public final class ServerOptions {
     return RaftSettings.createDefault()
         .withMinimumSnapshotLogBytes(snapshotLogBytes)
         .withSnapshotBytesPerSecond(snapshotBytesPerSecond)
-        .withTrustedDisk(isDiskTrusted)
-        .withSurvivors(survivorIds);
+        .withOverride(
+            new RecoveryOverride(
+                isDiskTrusted,
+                survivorIds,
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
   }
 
   private static void checkSnapshotBytes(String optionName, long byteCount) {

@@ -64,6 +64,7 @@ public final class FaultInjector {
     faults.removeIf(fault -> scheduler.drawBoolean(0.5));
     stepPauseProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.0005, 0.005));
     applyStepPauseProbability();
+    scheduler.schedule(SECOND, this::admitEmptyNodes);
     if (!faults.isEmpty()) {
       scheduler.repeatWhile(
           () -> isActive,
@@ -141,6 +142,34 @@ public final class FaultInjector {
   private void restartNode(int nodeId) {
     cluster.crashNode(nodeId);
     scheduler.schedule(drawDurationNanos(), () -> startNode(nodeId));
+  }
+
+  /**
+   * Does what the status tells an operator to do if all nodes beside an empty one have restarted.
+   */
+  private void admitEmptyNodes() {
+    for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
+      if (node.getProcess().isRunning() && !node.hasCaughtUp()) {
+        var _ =
+            node.getApi()
+                .getStatus()
+                .thenAccept(
+                    status -> {
+                      if (status
+                          .getRoot()
+                          .getRecoveryDetail()
+                          .contains("this data directory is new")) {
+                        scheduler.schedule(
+                            0,
+                            () -> {
+                              cluster.crashNode(node.getNodeId());
+                              cluster.startNode(node.getNodeId(), true);
+                            });
+                      }
+                    });
+      }
+    }
+    scheduler.schedule(SECOND, this::admitEmptyNodes);
   }
 
   private void restartCluster() {

@@ -33,7 +33,7 @@ public final class SimulatedCluster {
     this.consensus = new SimulatedConsensus(scheduler, network, settings.raft());
     this.history = new History(scheduler);
     for (int nodeId = 0; nodeId < settings.nodeCount() + settings.spareNodeCount(); nodeId++) {
-      nodes.add(new SimulatedNode(this, nodeId));
+      nodes.add(new SimulatedNode(this, nodeId, false));
     }
     IntStream.range(0, settings.nodeCount()).forEach(memberIds::add);
   }
@@ -88,9 +88,14 @@ public final class SimulatedCluster {
 
   /** Starts a node unless it is running. */
   public void startNode(int nodeId) {
+    startNode(nodeId, false);
+  }
+
+  /** {@code isDiskTrusted} has the effect of --trust-disk on an empty data directory. */
+  public void startNode(int nodeId, boolean isDiskTrusted) {
     if (!getNode(nodeId).getProcess().isRunning()) {
       scheduler.trace(() -> "node " + nodeId + " starts");
-      nodes.set(nodeId, new SimulatedNode(this, nodeId));
+      nodes.set(nodeId, new SimulatedNode(this, nodeId, isDiskTrusted));
     }
   }
 

@@ -38,7 +38,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   // The replica that this run opened. It is kept after a removed node has destroyed it.
   private @Nullable Replica rootReplica;
 
-  SimulatedNode(SimulatedCluster cluster, int nodeId) {
+  SimulatedNode(SimulatedCluster cluster, int nodeId, boolean isDiskTrusted) {
     ClusterSettings settings = cluster.getSettings();
     this.cluster = cluster;
     this.nodeId = nodeId;
@@ -51,7 +51,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
-    node = new Node(settings.createNodeConfig(nodeId), this);
+    node = new Node(settings.createNodeConfig(nodeId, isDiskTrusted), this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();
   }

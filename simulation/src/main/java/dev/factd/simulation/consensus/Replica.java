@@ -10,10 +10,10 @@ import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.rejoin.Rejoin;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.core.api.EventLoop;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -62,7 +62,8 @@ public final class Replica implements ConsensusGroup {
     this.applier = applier;
     this.appendQueue = new DelayQueue(loop, this::submitTask);
     long firstQueryId = consensus.scheduler.getRandom().nextLong();
-    this.rejoin = new Rejoin(nodeId, knownMembers, Set.of(), firstQueryId, new RejoinHost());
+    this.rejoin =
+        new Rejoin(nodeId, knownMembers, RecoveryOverride.NONE, firstQueryId, new RejoinHost());
     this.election = new Election(this);
     this.replicator = new Replicator(this);
     this.follower = new Follower(this);
@@ -124,7 +125,7 @@ public final class Replica implements ConsensusGroup {
   private void queueAppend(long term, byte[] payload) {
     appendQueue.submitTask(
         () -> {
-          // A leader that is no voter steps down next. No survey would find its entries.
+          // A leader that is no voter steps down next. No query round would find its entries.
           if (isLeader() && log.term == term && isVoter()) {
             replicator.appendEntry(
                 new RaftLog.Entry(term, ByteString.copyFrom(payload), log.getLastMembership()));

@@ -52,8 +52,10 @@ class VoterChangeTest {
       context.runFor(20_000);
 
       assertThat(hasLeader(context, groupId)).isTrue();
+      // One of the crashed nodes has been demoted.
       assertThat(context.cluster.getConsensus().getCommittedMembers(groupId).voters())
-          .hasSize(replicaCount)
+          .hasSize(Math.max(1, replicaCount - 1))
+          .contains(replicaCount)
           .doesNotContain(0);
     }
   }

@@ -9,12 +9,12 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** One pass of position queries by a restarted replica, and the test for enough replies. */
-final class Survey {
+final class QueryRound {
   private final int nodeId;
   private final PositionQuery query;
   private final Map<Integer, PositionReply> replies = new HashMap<>();
 
-  Survey(int nodeId, PositionQuery query) {
+  QueryRound(int nodeId, PositionQuery query) {
     this.nodeId = nodeId;
     this.query = query;
   }
@@ -35,12 +35,21 @@ final class Survey {
     return silentNodes;
   }
 
-  /** Counts the nodes of {@code nodeIds} that are this replica or sent a matching reply. */
-  long countWithSelf(Collection<Integer> nodeIds, Predicate<PositionReply> replyFilter) {
-    return nodeIds.stream()
-        .filter(
-            id -> id == nodeId || (replies.containsKey(id) && replyFilter.test(replies.get(id))))
-        .count();
+  /**
+   * Returns whether a majority of {@code voters} matches: this replica if {@code isSelfMatching},
+   * and each other voter if its reply passes {@code replyFilter}.
+   */
+  boolean hasMatchingMajority(
+      List<Integer> voters, boolean isSelfMatching, Predicate<PositionReply> replyFilter) {
+    long matchCount =
+        voters.stream()
+            .filter(
+                id ->
+                    id == nodeId
+                        ? isSelfMatching
+                        : replies.containsKey(id) && replyFilter.test(replies.get(id)))
+            .count();
+    return matchCount > voters.size() / 2;
   }
 
   /**
@@ -65,6 +74,11 @@ final class Survey {
     outgoingVoters.removeAll(voters);
     outgoingVoters.remove(nodeId);
     return outgoingVoters;
+  }
+
+  boolean hasNonEmptyReply(int senderId) {
+    PositionReply reply = replies.get(senderId);
+    return reply != null && !reply.isEmpty();
   }
 
   boolean hasRestoredReply(int senderId) {

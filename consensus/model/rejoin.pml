@@ -1,0 +1,274 @@
+/*
+ * One Raft group with joint membership changes, demotions, restarts on old or empty disks, and a
+ * forced recovery. It asserts that no leader lacks an entry that was committed before its term, and
+ * that nothing commits on a log that lacks a committed entry. journal/identity.md has the results.
+ *
+ * An election, the replication of a whole log and a query round are each one atomic step.
+ * RejoinSimulationTest covers delayed messages and five voters.
+ *
+ * Scenario macros:
+ *   NODE_COUNT   3, or 4 for a spare node that can replace a voter
+ *   MAX_ENTRY    the number of log entries after the first
+ *   MAX_RESTART  the number of restarts, of one node or of all
+ *   MAX_TERM     the last term in which a leader is elected
+ *   MANY_EMPTY   any number of disks may be empty at once, and none is old
+ *   FORCE        node 0 has been forced to be the only voter; the dropped nodes 1 and 2 start again
+ * Each NO_ macro removes one rule.
+ */
+#ifndef NODE_COUNT
+#define NODE_COUNT 3
+#endif
+#ifndef MAX_ENTRY
+#define MAX_ENTRY 5
+#endif
+#ifndef MAX_RESTART
+#define MAX_RESTART 2
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 15
+#endif
+#define FOUNDERS 7
+#define ALL_NODES ((1 << NODE_COUNT) - 1)
+#define BIT(index) (1 << (index))
+#define HAS(set, index) (((set) >> (index)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+#define IS_MAJORITY(set, all) ((all) == 0 || 2 * COUNT((set) & (all)) > COUNT(all))
+#define IS_QUORUM(set, entry) (IS_MAJORITY(set, voters[entry]) && IS_MAJORITY(set, outgoing[entry]))
+#define ALL_VOTERS(entry) (voters[entry] | outgoing[entry])
+#define POSITION(entry) (entry_term[entry] * 16 + (entry))
+#define FOR_EACH_NODE for (other : 0 .. NODE_COUNT - 1)
+/* A node that knows the recovery epoch exchanges no message with a dropped node. */
+#define IGNORED_BY(id) (HAS(knows_epoch, id) -> dropped : (HAS(dropped, id) -> knows_epoch : 0))
+
+/* Entries are numbered in the order of their creation. Entry 0 stands for the empty log. */
+byte entry_term[MAX_ENTRY + 2], voters[MAX_ENTRY + 2], outgoing[MAX_ENTRY + 2];
+short prefix[MAX_ENTRY + 2];
+byte newest_entry = 1, committed_entry = 1, restart_count;
+byte term[NODE_COUNT], last_entry[NODE_COUNT], lower_bound[NODE_COUNT];
+/* Sets of nodes. */
+byte leaders = 1, querying, damaged, dropped, knows_epoch, joined = FOUNDERS, without_layout;
+byte node, other, chosen, best, responders, empty_nodes;
+
+inline append_entry(new_voters, old_voters) {
+  newest_entry++;
+  entry_term[newest_entry] = term[node];
+  voters[newest_entry] = new_voters;
+  outgoing[newest_entry] = old_voters;
+  prefix[newest_entry] = prefix[last_entry[node]] | BIT(newest_entry);
+  last_entry[node] = newest_entry
+}
+
+inline elect_leader() {
+  select (chosen : 1 .. ALL_NODES);
+  FOR_EACH_NODE {
+    if
+    :: HAS(chosen & ALL_VOTERS(last_entry[node]) & ~querying & ~IGNORED_BY(node), other) &&
+       term[other] <= term[node] && POSITION(last_entry[node]) >= POSITION(last_entry[other]) &&
+       POSITION(last_entry[node]) >= POSITION(lower_bound[other]) ->
+       responders = responders | BIT(other)
+    :: else
+    fi
+  }
+  if
+  :: HAS(responders, node) && IS_QUORUM(responders, last_entry[node]) ->
+     best = term[node] + 1;
+     FOR_EACH_NODE { term[other] = (HAS(responders, other) -> best : term[other]) }
+     leaders = (leaders & ~responders) | BIT(node);
+     assert(best < entry_term[committed_entry] || HAS(prefix[last_entry[node]], committed_entry));
+     append_entry(voters[last_entry[node]], outgoing[last_entry[node]])
+  :: else
+  fi
+}
+
+/* Adds, promotes, removes or demotes any one node, so it covers every failure detector. */
+inline change_members() {
+  best = voters[last_entry[node]];
+  select (other : 0 .. NODE_COUNT - 1);
+  chosen = best ^ BIT(other);
+  if
+  :: outgoing[last_entry[node]] != 0 -> append_entry(best, 0)
+  :: outgoing[last_entry[node]] == 0 && other != node &&
+#ifndef NO_MINIMUM_QUORUM
+     COUNT(chosen) >= 2 &&
+#endif
+     (HAS(best, other) || last_entry[other] == last_entry[node]) -> append_entry(chosen, best)
+  :: else
+  fi
+}
+
+inline replicate_log() {
+  select (other : 0 .. NODE_COUNT - 1);
+  if
+  :: other != node && !HAS(querying | IGNORED_BY(node), other) && term[other] <= term[node] ->
+     term[other] = term[node];
+     last_entry[other] = last_entry[node];
+     leaders = leaders & ~BIT(other);
+     joined = joined | (last_entry[node] == committed_entry -> BIT(other) : 0);
+     knows_epoch = knows_epoch | (HAS(knows_epoch, node) << other)
+  :: else
+  fi
+}
+
+inline commit_log() {
+  FOR_EACH_NODE {
+    if
+    :: !HAS(querying, other) && term[other] == term[node] && last_entry[other] == last_entry[node] ->
+       responders = responders | BIT(other)
+    :: else
+    fi
+  }
+  if
+  :: IS_QUORUM(responders, last_entry[node]) && !HAS(prefix[committed_entry], last_entry[node]) ->
+     assert(HAS(prefix[last_entry[node]], committed_entry));
+     committed_entry = last_entry[node];
+     joined = joined | BIT(node);
+     /* Only a forced recovery may leave an entry on one disk. */
+     assert(COUNT(responders) >= 2 || dropped != 0)
+  :: else
+  fi
+}
+
+inline restart_nodes(set) {
+  querying = querying | (set);
+  leaders = leaders & ~(set);
+  joined = joined & ~(set);
+  FOR_EACH_NODE { lower_bound[other] = (HAS(set, other) -> 0 : lower_bound[other]) }
+}
+
+inline damage_disk() {
+#ifndef MANY_EMPTY
+  select (chosen : 0 .. last_entry[node]);
+#endif
+  if
+  :: HAS(prefix[last_entry[node]], chosen) &&
+#ifndef MANY_EMPTY
+     (damaged & ~BIT(node)) == 0 &&
+#endif
+     /* With the dropped nodes, a copy from before the recovery is the whole old cluster. */
+     (chosen == 0 || !HAS(knows_epoch, node) || (ALL_VOTERS(chosen) & dropped) == 0) ->
+     damaged = damaged | BIT(node);
+     last_entry[node] = chosen;
+     term[node] = entry_term[chosen];
+     if
+     :: chosen == 0 ->
+        without_layout = without_layout | BIT(node);
+        knows_epoch = knows_epoch & ~BIT(node)
+     :: else
+     fi
+  :: true
+  fi
+}
+
+inline receive_layout() {
+  select (other : 0 .. NODE_COUNT - 1);
+  if
+#ifdef NO_RUNNING_SENDER
+  :: !HAS(without_layout, other) ->
+#else
+  :: HAS(joined, other) ->
+#endif
+     without_layout = without_layout & ~BIT(node);
+     knows_epoch = knows_epoch | (HAS(knows_epoch, other) << node)
+  :: else
+  fi
+}
+
+inline query_positions() {
+  select (chosen : 0 .. ALL_NODES);
+  responders = (chosen & ~without_layout & ~IGNORED_BY(node)) | BIT(node);
+  FOR_EACH_NODE {
+    best = (HAS(responders, other) && POSITION(last_entry[other]) > POSITION(best)
+            -> last_entry[other] : best);
+    empty_nodes = empty_nodes | (term[other] == 0 -> BIT(other) : 0)
+  }
+  if
+  :: (best != 0 &&
+#ifdef NO_COMMITTED_DEMOTION
+     IS_QUORUM(responders, best)
+#else
+     (ALL_VOTERS(best) & ~responders) == 0
+#endif
+#ifndef NO_LONE_VOTER_WAIT
+     && ALL_VOTERS(best) != BIT(node)
+#endif
+#ifndef NO_EMPTY_MAJORITY_WAIT
+     && !IS_MAJORITY(empty_nodes, voters[best])
+     && (outgoing[best] == 0 || !IS_MAJORITY(empty_nodes, outgoing[best]))
+#endif
+     ) ->
+     querying = querying & ~BIT(node);
+     FOR_EACH_NODE {
+       if
+       :: HAS(responders & ALL_VOTERS(best), other) ->
+          term[node] = (term[other] > term[node] -> term[other] : term[node]);
+          lower_bound[node] = (POSITION(last_entry[other]) > POSITION(lower_bound[node])
+                               -> last_entry[other] : lower_bound[node])
+       :: else
+       fi
+     }
+#ifdef MANY_EMPTY
+     /* A partly copied log is an old disk, which this scenario excludes. */
+     last_entry[node] = (HAS(damaged, node) -> lower_bound[node] : last_entry[node])
+#endif
+  :: else
+  fi
+}
+
+inline force_members() {
+  restart_nodes(ALL_NODES);
+  querying = querying & ~BIT(0);
+  dropped = FOUNDERS & ~BIT(0);
+  knows_epoch = ALL_NODES & ~dropped;
+  leaders = BIT(0);
+  term[0] = MAX_ENTRY + 2;
+  append_entry(BIT(0), 0);
+  committed_entry = newest_entry
+}
+
+active proctype run_group() {
+  d_step {
+    voters[0] = FOUNDERS; voters[1] = FOUNDERS; entry_term[1] = 1; prefix[0] = 1; prefix[1] = 3;
+    FOR_EACH_NODE { term[other] = 1; last_entry[other] = 1 }
+#ifdef FORCE
+    force_members();
+#endif
+    other = 0
+  }
+end:
+  do
+  :: atomic {
+       select (node : 0 .. NODE_COUNT - 1);
+       if
+       :: newest_entry <= MAX_ENTRY && !HAS(querying | leaders, node) && lower_bound[node] == 0 &&
+          term[node] < MAX_TERM -> elect_leader()
+       :: newest_entry <= MAX_ENTRY && HAS(leaders, node) ->
+          append_entry(voters[last_entry[node]], outgoing[last_entry[node]])
+       :: newest_entry <= MAX_ENTRY && HAS(leaders, node) &&
+          HAS(prefix[committed_entry], last_entry[node]) -> change_members()
+       :: HAS(leaders, node) -> replicate_log()
+       :: HAS(leaders, node) -> commit_log()
+       :: restart_count < MAX_RESTART ->
+          restart_count++;
+          if :: best = BIT(node) :: best = ALL_NODES fi;
+          restart_nodes(best);
+          damage_disk()
+       :: HAS(without_layout, node) -> receive_layout()
+       :: HAS(querying & ~without_layout, node) -> query_positions()
+       :: else
+       fi;
+       FOR_EACH_NODE {
+         if
+         :: !HAS(querying, other) && POSITION(last_entry[other]) >= POSITION(lower_bound[other]) ->
+            lower_bound[other] = 0;
+            damaged = damaged & ~BIT(other)
+         :: else
+         fi
+       }
+#ifndef FORCE
+       /* Every layout has the same epoch, so a node may as well get one at once. */
+       joined = 0; without_layout = 0;
+#endif
+       node = 0; other = 0; chosen = 0; best = 0; responders = 0; empty_nodes = 0
+     }
+  od
+}

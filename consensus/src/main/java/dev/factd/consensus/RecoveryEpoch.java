@@ -1,0 +1,31 @@
+package dev.factd.consensus;
+
+/**
+ * Separates a group's history before an operator's recovery from the history after it.
+ *
+ * <p>A replica with a recovery flag raises its term far above every log index. Whichever replica
+ * next becomes the leader sees that distance, and replaces its log with a snapshot whose index
+ * equals its term. That number is the epoch. Every other replica must then install the snapshot,
+ * whatever it has applied, and no index or term of a lost entry is used again.
+ */
+public final class RecoveryEpoch {
+  /** Failed elections never raise a term this far above the log index. */
+  private static final long MAX_TERM_EXCESS = 100_000;
+
+  private RecoveryEpoch() {}
+
+  /**
+   * Returns a term that makes the next leader start an epoch. Only a clock can exceed the indexes
+   * of entries that no surviving disk has.
+   *
+   * @param clockMicros the microseconds since 1970
+   */
+  public static long chooseTerm(long clockMicros, long storedTerm, long lastIndex) {
+    return Math.max(clockMicros, Math.max(storedTerm, lastIndex) + 10 * MAX_TERM_EXCESS);
+  }
+
+  /** Returns whether an epoch must start before the state at {@code position} may be served. */
+  public static boolean isDue(LogPosition position) {
+    return position.term() - position.index() > MAX_TERM_EXCESS;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.factd.consensus.rejoin;
+
+import java.util.Set;
+
+/**
+ * An operator's permission to end a wait that safety requires. It may lose committed entries, so it
+ * is off by default, and it starts a {@link dev.factd.consensus.RecoveryEpoch}. See
+ * journal/identity.md.
+ *
+ * @param isDiskTrusted whether a replica that has data stops waiting for voters that do not reply
+ * @param survivors if not empty, the only nodes that still exist. All of them must start with the
+ *     same set, and each group drops its other members.
+ * @param clockMicros the time at which the node started, in microseconds since 1970
+ */
+public record RecoveryOverride(boolean isDiskTrusted, Set<Integer> survivors, long clockMicros) {
+  public static final RecoveryOverride NONE = new RecoveryOverride(false, Set.of(), 0);
+
+  public RecoveryOverride {
+    if (isDiskTrusted && !survivors.isEmpty()) {
+      throw new IllegalArgumentException("isDiskTrusted excludes survivors " + survivors);
+    }
+    survivors = Set.copyOf(survivors);
+  }
+
+  public boolean isActive() {
+    return isDiskTrusted || !survivors.isEmpty();
+  }
+}

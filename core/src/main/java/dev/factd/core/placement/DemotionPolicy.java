@@ -1,0 +1,53 @@
+package dev.factd.core.placement;
+
+import dev.factd.consensus.Members;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes a silent voter a learner until its node serves again. A restarted replica must hear from
+ * the other voters, so a dead one would otherwise block every restart. The change is an entry of
+ * the group's log, which the old and the new voters both commit.
+ *
+ * @param silentNodeIds the nodes that have sent no heartbeat for several seconds
+ * @param servingNodeIds the nodes that have joined the cluster and pass barriers
+ */
+public record DemotionPolicy(
+    int replicaCount, Set<Integer> silentNodeIds, Set<Integer> servingNodeIds) {
+  /**
+   * Returns {@code desired} with its absent voters as learners. No demotion makes a quorum smaller
+   * than a majority of {@code replicaCount}.
+   *
+   * @param demotableIds excludes a move's destination, which must vote before the source leaves
+   */
+  public Members applyDemotions(
+      Members desired, List<Integer> currentVoters, List<Integer> demotableIds) {
+    int minimumQuorum = Math.min(getQuorum(replicaCount), getQuorum(currentVoters.size()));
+    // Nodes that are already demoted come first, so that they are not swapped for another.
+    List<Integer> absentIds =
+        desired.voters().stream()
+            .filter(demotableIds::contains)
+            .filter(
+                id ->
+                    currentVoters.contains(id)
+                        ? silentNodeIds.contains(id)
+                        : !servingNodeIds.contains(id))
+            .sorted(Comparator.comparing(currentVoters::contains))
+            .toList();
+    List<Integer> voters = new ArrayList<>(desired.voters());
+    List<Integer> learners = new ArrayList<>(desired.learners());
+    for (Integer nodeId : absentIds) {
+      if (voters.size() > 1 && getQuorum(voters.size() - 1) >= minimumQuorum) {
+        voters.remove(/* element */ nodeId);
+        learners.add(nodeId);
+      }
+    }
+    return new Members(voters, learners);
+  }
+
+  private static int getQuorum(int voterCount) {
+    return voterCount / 2 + 1;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.consensus.Disk;
+import java.util.List;
+
+/** Restarts while one of three nodes is down. */
+class DemotionTest {
+  @SeededTest
+  void nodesRestartBesideADeadNodeEvenWithAnOldOrEmptyDisk(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      Disk oldDisk = context.cluster.getConsensus().copyDisk(1);
+      context.cluster.crashNode(2);
+      context.runFor(10_000);
+      assertVoters(context, 0, 1);
+
+      for (Disk disk : List.of(oldDisk, new Disk())) {
+        long version = putRate(context);
+        context.cluster.crashNode(1);
+        context.cluster.getConsensus().replaceDisk(1, disk);
+        startAndWaitUntilReady(context, 1);
+        assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+      }
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+      startAndWaitUntilReady(context, 0, 1);
+      assertThat(context.explainFact("quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+
+      startAndWaitUntilReady(context, 2);
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  /** Neither disk shows the demotion, and node 0 has the only other copy of the write. */
+  @SeededTest
+  void demotedNodeAndOldDiskFormNoMajority(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      Disk oldDisk = context.cluster.getConsensus().copyDisk(1);
+      context.network.dropMessages(matchNode(2));
+      context.runFor(10_000);
+      long version = putRate(context);
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+      context.cluster.getConsensus().replaceDisk(1, oldDisk);
+      context.healNetwork();
+
+      assertWaitsForNodeZero(context);
+
+      startAndWaitUntilReady(context, 0, 1, 2);
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  @SeededTest
+  void silenceWithoutACommittedDemotionEndsNoWait(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+      assertWaitsForNodeZero(context);
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  private static void assertWaitsForNodeZero(TestCluster context) {
+    context.cluster.startNode(1);
+    context.runFor(15_000);
+    assertThat(getStatus(context, 1).getRoot().getRecoveryDetail()).contains("nodes [0]");
+    assertThat(getStatus(context, 2).getIsReady()).isFalse();
+  }
+
+  private static long putRate(TestCluster context) {
+    WriteRequest write =
+        context.createWrite(
+            Writer.createPut("rate", context.cluster.getScheduler().getTimeNanos()));
+    return context.callWithRetries(api -> api.write(write)).getVersion();
+  }
+
+  private static void startAndWaitUntilReady(TestCluster context, Integer... nodeIds) {
+    List.of(nodeIds).forEach(context.cluster::startNode);
+    for (int nodeId : nodeIds) {
+      for (int elapsedMillis = 0; !getStatus(context, nodeId).getIsReady(); elapsedMillis += 10) {
+        assertThat(elapsedMillis).as("time until node %s is ready", nodeId).isLessThan(60_000);
+        context.runFor(10);
+      }
+    }
+  }
+
+  private static NodeStatus getStatus(TestCluster context, int nodeId) {
+    return context.waitFor(context.getApi(nodeId).getStatus());
+  }
+
+  private static void assertVoters(TestCluster context, Integer... expectedIds) {
+    for (int groupId : List.of(ROOT_GROUP, SHARD_GROUP)) {
+      assertThat(context.cluster.getConsensus().getCommittedMembers(groupId).voters())
+          .containsExactly(expectedIds);
+    }
+  }
+}
