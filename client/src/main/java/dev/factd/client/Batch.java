@@ -20,6 +20,7 @@ final class Batch<C extends Call<?>> {
   final List<Attempt<C>> attempts = new ArrayList<>(1);
 
   boolean isSealed;
+  boolean isQueued = true;
   volatile @Nullable Future<?> timer;
 
   /** An element becomes null when its call finishes, which releases the result. */

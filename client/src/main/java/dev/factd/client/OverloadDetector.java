@@ -30,21 +30,22 @@ final class OverloadDetector {
   void recordDequeue(long delayNanos, long nowNanos) {
     long gapNanos = nowNanos - dequeueNanos;
     dequeueNanos = nowNanos;
-    if (!exceedsTarget(delayNanos)) {
+    if (delayNanos <= TARGET_DELAY_NANOS) {
       congestedNanos = 0;
       return;
     }
     congestedNanos += gapNanos < SendWindow.STALL_NANOS ? gapNanos : 0;
-    if (isOverloaded(nowNanos) || Math.min(delayNanos, congestedNanos) > MAX_BURST_NANOS) {
+    if (Math.min(delayNanos, congestedNanos) > MAX_BURST_NANOS) {
       overloadEndNanos = nowNanos + MAX_BURST_NANOS;
     }
   }
 
-  boolean isOverloaded(long nowNanos) {
-    return nowNanos - overloadEndNanos < 0;
-  }
-
-  static boolean exceedsTarget(long delayNanos) {
-    return delayNanos > TARGET_DELAY_NANOS;
+  /** Returns whether to refuse a new call while the oldest unsent one has {@code delayNanos}. */
+  boolean shedCall(long delayNanos, long nowNanos) {
+    boolean isExcess = nowNanos - overloadEndNanos < 0 && delayNanos > TARGET_DELAY_NANOS;
+    if (isExcess) {
+      overloadEndNanos = nowNanos + MAX_BURST_NANOS;
+    }
+    return isExcess;
   }
 }

@@ -2,16 +2,16 @@ package dev.factd.client;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
 import dev.factd.protocol.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,7 +44,7 @@ final class PendingCalls<R, C extends Call<R>> {
 
   // The lock of this object guards the remaining fields.
   private final Set<Batch<C>> batches = new HashSet<>();
-  private final Set<Batch<C>> unsentBatches = new LinkedHashSet<>();
+  private final Queue<Batch<C>> unsentBatches = new ArrayDeque<>();
   private final Map<Object, Batch<C>> openBatchesByOptions = new HashMap<>();
   private final OverloadDetector overload = new OverloadDetector(System.nanoTime());
   private long admittedCount;
@@ -105,7 +105,7 @@ final class PendingCalls<R, C extends Call<R>> {
 
   /** Seals and returns the oldest unsent batch. After null, the next call runs the drain task. */
   synchronized @Nullable Batch<C> pollUnsentBatch() {
-    Batch<C> batch = Iterables.getFirst(unsentBatches, null);
+    Batch<C> batch = unsentBatches.peek();
     if (batch == null) {
       isDrainQueued = false;
       hasFullBatch = false;
@@ -144,6 +144,7 @@ final class PendingCalls<R, C extends Call<R>> {
     List<Batch<C>> failedBatches;
     synchronized (this) {
       failedBatches = new ArrayList<>(batches);
+      unsentBatches.clear();
       failedBatches.forEach(this::sealBatch);
       isDrainQueued = false;
     }
@@ -155,9 +156,8 @@ final class PendingCalls<R, C extends Call<R>> {
   /** Returns why the call is refused, or null after counting it. */
   private @Nullable FactdException admitCall(C call, long nowNanos) {
     if (call.isSheddable
-        && overload.isOverloaded(nowNanos)
         && !unsentBatches.isEmpty()
-        && OverloadDetector.exceedsTarget(nowNanos - unsentBatches.iterator().next().startNanos)) {
+        && overload.shedCall(nowNanos - unsentBatches.element().startNanos, nowNanos)) {
       return new RetryableException(
           ErrorCode.ERROR_CODE_OVERLOADED,
           "this client has been making calls faster than the cluster answers them for over 1 s");
@@ -192,7 +192,10 @@ final class PendingCalls<R, C extends Call<R>> {
 
   private synchronized void sealBatch(Batch<C> batch) {
     batch.isSealed = true;
-    unsentBatches.remove(batch);
+    if (batch.isQueued) {
+      batch.isQueued = false;
+      unsentBatches.remove(batch); // It is the first, unless it has a shorter timeout than others.
+    }
     openBatchesByOptions.remove(batch.options, batch);
   }
 

@@ -57,8 +57,8 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     this.policy = policy;
     cluster = context.cluster();
     budget = context.budget();
-    retries = new RetryQueue<>(budget, System.nanoTime());
     window = new SendWindow(policy.maxWindowSize());
+    retries = new RetryQueue<>(budget, window, System.nanoTime());
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
     pendingCalls =
         new PendingCalls<>(
@@ -127,6 +127,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (cluster.isClosed()) {
       onClose();
     } else if (canSend()) {
+      retries.sendRetries(System.nanoTime(), this::sendCalls);
       Batch<C> batch;
       while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
         sendCalls(batch, acceptCalls(batch, batch.getUnfinishedCalls()), AttemptHistory.EMPTY);

@@ -51,6 +51,7 @@ final class RetryQueue<C extends Call<?>> {
   private static final int MAX_UNFUNDED_CALL_COUNT = 64;
 
   private final RetryBudget budget;
+  private final SendWindow window;
   private final Queue<Retry<C>> delayedRetries =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
   private final Queue<Retry<C>> dueRetries = new ArrayDeque<>();
@@ -59,8 +60,9 @@ final class RetryQueue<C extends Call<?>> {
   private long overloadStartNanos;
   private long overloadRefusalNanos;
 
-  RetryQueue(RetryBudget budget, long nowNanos) {
+  RetryQueue(RetryBudget budget, SendWindow window, long nowNanos) {
     this.budget = budget;
+    this.window = window;
     sendNanos = nowNanos;
     overloadRefusalNanos = nowNanos - MAX_BURST_NANOS;
   }
@@ -125,7 +127,7 @@ final class RetryQueue<C extends Call<?>> {
         dueRetries.add(retry);
       }
     }
-    while (!dueRetries.isEmpty() && hasBudget(nowNanos)) {
+    while (!dueRetries.isEmpty() && window.isOpen() && hasBudget(nowNanos)) {
       Retry<C> retry = dueRetries.element();
       callCount -= retry.calls.size();
       retry.calls = Batch.selectUnfinished(retry.calls);

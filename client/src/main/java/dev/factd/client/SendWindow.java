@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class SendWindow {
   /** After this time without an answer, all sent calls count as acknowledged. */
-  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A refusal shrinks the window by 1, so it settles where a tenth of the calls are refused. */
   private static final double GROWTH_PER_ANSWER = 0.1;

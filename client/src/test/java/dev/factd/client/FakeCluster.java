@@ -173,32 +173,30 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public void getTopology(GetTopologyRequest request, StreamObserver<Topology> responses) {
       Uninterruptibles.sleepUninterruptibly(topologyDelay);
+      respond(responses, buildTopology());
+    }
+
+    private Topology buildTopology() {
       // A test sets leaderId first, so no topology pairs the new term with the old leader.
       long term = leaderTerm;
       List<NodeInfo> members =
           nodes.stream().filter(node -> !hiddenIds.contains(node.getId())).toList();
-      respond(
-          responses,
-          Topology.newBuilder()
-              .setNodeId(SERVING_ID.get())
-              .addAllNodes(members)
-              .setRootLeader(leaderId)
-              .setRevision(revision)
-              .addShards(
-                  ShardInfo.newBuilder()
-                      .setLeader(leaderId)
-                      .setLeaderTerm(term)
-                      .addAllReplicas(members.stream().map(NodeInfo::getId).toList()))
-              .build());
+      return Topology.newBuilder()
+          .setNodeId(SERVING_ID.get())
+          .addAllNodes(members)
+          .setRootLeader(leaderId)
+          .setRevision(revision)
+          .addShards(
+              ShardInfo.newBuilder()
+                  .setLeader(leaderId)
+                  .setLeaderTerm(term)
+                  .addAllReplicas(members.stream().map(NodeInfo::getId).toList()))
+          .build();
     }
 
     @Override
     public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeStatus> responses) {
-      respond(
-          responses,
-          NodeStatus.newBuilder()
-              .setTopology(Topology.newBuilder().setNodeId(SERVING_ID.get()))
-              .build());
+      respond(responses, NodeStatus.newBuilder().setTopology(buildTopology()).build());
     }
 
     @Override

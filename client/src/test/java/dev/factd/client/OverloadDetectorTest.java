@@ -9,13 +9,15 @@ class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(0);
   private long nowNanos;
 
-  /** Returns whether there is an overload at the end. */
+  /** Returns whether the last new call was shed. */
   private boolean runQueue(int durationMillis, int dequeueIntervalMillis, int delayMillis) {
+    boolean isShed = false;
     for (int millis = 0; millis < durationMillis; millis += dequeueIntervalMillis) {
       nowNanos += MILLISECONDS.toNanos(dequeueIntervalMillis);
       detector.recordDequeue(MILLISECONDS.toNanos(delayMillis), nowNanos);
+      isShed = detector.shedCall(MILLISECONDS.toNanos(delayMillis), nowNanos);
     }
-    return detector.isOverloaded(nowNanos);
+    return isShed;
   }
 
   @Test
@@ -25,7 +27,7 @@ class OverloadDetectorTest {
 
   @Test
   void outageAndItsBacklogAreNoOverload() {
-    assertThat(runQueue(10_000, 100, 5_000)).isFalse();
+    assertThat(runQueue(10_000, 250, 5_000)).isFalse();
     assertThat(runQueue(900, 5, 5_000)).isFalse();
   }
 
@@ -34,5 +36,6 @@ class OverloadDetectorTest {
     assertThat(runQueue(1_100, 5, 1_100)).isTrue();
     assertThat(runQueue(10_000, 5, 30)).isTrue();
     assertThat(runQueue(1_000, 5, 1)).isFalse();
+    assertThat(runQueue(100, 5, 30)).isFalse();
   }
 }

@@ -10,7 +10,7 @@ class RetryQueueTest {
   private static final int TICK_MILLIS = 2;
 
   private final RetryBudget budget = new RetryBudget(0);
-  private final RetryQueue<PendingLookup> queue = new RetryQueue<>(budget, 0);
+  private final RetryQueue<PendingLookup> queue = new RetryQueue<>(budget, new SendWindow(1), 0);
   private long nowNanos;
   private int sentCount;
 
@@ -67,7 +67,9 @@ class RetryQueueTest {
     assertThat(queue.recordOverload(burst, nowNanos)).isFalse();
     addFailedCalls(true);
 
-    runTicks(500, false);
+    runTicks(600, false);
+    assertThat(queue.recordOverload(createBatch(), nowNanos)).isFalse();
+    runTicks(600, false);
     assertThat(queue.recordOverload(burst, nowNanos)).isFalse();
     assertThat(queue.recordOverload(createBatch(), nowNanos)).isTrue();
 
