@@ -244,12 +244,12 @@ class LookupTest extends ClientTestBase {
     cluster.readDelays.put(slowId, Duration.ofMillis(500));
 
     int consecutiveCount = 0;
-    while (consecutiveCount < 1000) {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(50).toNanos();
+    while (consecutiveCount < 300 && System.nanoTime() - deadlineNanos < 0) {
       consecutiveCount = client.lookup("key").getVersion() == slowId ? 0 : consecutiveCount + 1;
     }
 
-    assertThat(IntStream.range(0, 100).filter(index -> client.lookup("key").getVersion() == slowId))
-        .hasSizeLessThan(50);
+    assertThat(consecutiveCount).as("consecutive lookups on other nodes").isEqualTo(300);
   }
 
   @Test

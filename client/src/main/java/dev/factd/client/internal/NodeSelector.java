@@ -56,9 +56,8 @@ public final class NodeSelector {
       Collection<NodeConnection> excludedNodes,
       long nowNanos) {
     List<NodeConnection> rankedNodes = new ArrayList<>(nodes.size());
-    double requiredShare = ThreadLocalRandom.current().nextDouble();
     int bestTier = 0;
-    int preferredCount = 0;
+    double bestShare = 0;
     for (NodeConnection node : nodes) {
       int tier = (node.getHealth().isResponsive() ? 2 : 0) + (failedNodes.contains(node) ? 0 : 1);
       if (!node.isDirect() || excludedNodes.contains(node) || tier < bestTier) {
@@ -66,12 +65,17 @@ public final class NodeSelector {
       }
       if (tier > bestTier) {
         bestTier = tier;
-        preferredCount = 0;
+        bestShare = 0;
         rankedNodes.clear();
       }
-      boolean isPreferred = node.getHealth().getShare(nowNanos) > requiredShare;
-      rankedNodes.add(isPreferred ? preferredCount++ : rankedNodes.size(), node);
+      rankedNodes.add(node);
+      bestShare = Math.max(bestShare, node.getHealth().getShare(nowNanos));
     }
+    // Shares count relative to the best, so a slow node stays last when all others have stalled
+    // too.
+    double requiredShare = bestShare * ThreadLocalRandom.current().nextDouble();
+    rankedNodes.sort(
+        Comparator.comparing(node -> node.getHealth().getShare(nowNanos) < requiredShare));
     return rankedNodes;
   }
 
