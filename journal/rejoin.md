@@ -157,6 +157,9 @@ Three more gaps were found by reading. Each needs only one lost disk.
 
 ## Overrides
 
+[identity.md](identity.md) replaces these overrides, the rule for lagging root voters and the rule for partly copied logs. The code
+now calls a survey a *query round*, and the floor the *lower bound*. As first built:
+
 `isDiskTrusted` sets the floor to the local term and skips the surveys. `survivors` runs the surveys among
 the listed nodes only and then replaces the configuration, so the best surviving log still wins. Both can
 lose acknowledged writes, so both are off. A node refuses both together, and a second start with the same one.
