@@ -12,6 +12,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.rpc.Peers;
 import dev.factd.raft.storage.SnapshotFileReader;
 import java.util.ArrayList;

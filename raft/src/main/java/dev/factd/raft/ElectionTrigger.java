@@ -2,6 +2,7 @@ package dev.factd.raft;
 
 import com.alipay.sofa.jraft.core.State;
 import dev.factd.consensus.LogPosition;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.rpc.GroupChannel;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
@@ -61,7 +62,7 @@ final class Leadership {
       queuedPayloads = new ArrayList<>();
     }
     if (!payloads.isEmpty()) {
-      GroupPool.runWithSubmittedTasks(() -> node.appendAll(term, payloads));
+      node.appendAll(term, payloads);
     }
   }
 

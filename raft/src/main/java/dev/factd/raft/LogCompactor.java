@@ -1,6 +1,7 @@
 package dev.factd.raft;
 
 import dev.factd.consensus.Members;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.ReplicationNotice;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.storage.SnapshotDirectory;

@@ -1,6 +1,5 @@
 package dev.factd.raft;
 
-import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -8,9 +7,9 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.StateMachine;
+import dev.factd.raft.jraft.LibrarySetup;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
-import dev.factd.raft.rpc.Peers;
 import dev.factd.raft.rpc.Responder;
 import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerListener;
@@ -39,17 +38,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   private static final int MAX_CHUNKS_IN_FLIGHT = 3;
 
   static {
-    // SOFAJRaft sizes its process-wide pools from these when its classes load. The pools have no
-    // queue, and a rejected task is a lost wake-up, so they must be able to grow.
-    System.setProperty("jraft.available_processors", "1");
-    System.setProperty("jraft.append.entries.threads.send", "1");
-    System.setProperty("jraft.closure.threadpool.size.max", "4096");
-    System.setProperty("jraft.internal.closure.threadpool.size.max", "4096");
-    System.setProperty("jraft.rpc.closure.threadpool.size.max", "4096");
-    // Otherwise each thread keeps up to 256 request buffers of up to 4 MiB.
-    System.setProperty("jraft.max_collector_size_per_thread", "0");
-    // SOFAJRaft's generated classes are old. They parse only what cluster members send.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+    LibrarySetup.setProperties();
   }
 
   private final ExecutorService backgroundThreads =
@@ -88,7 +77,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             new Semaphore(1),
             backgroundThreads,
             fatalErrorHandler);
-    NodeManager.getInstance().addAddress(Peers.toPeerId(nodeId).getEndpoint());
+    LibrarySetup.registerNode(nodeId);
     transport.setHandler(GroupChannel.TRANSPORT_CHANNEL, this::dispatchMessage);
     transport.addPeerListener(
         new PeerListener() {
@@ -138,7 +127,12 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
 
   private void deleteFiles(int groupId) {
     try {
-      GroupStorage.delete(context.dataDirectory(), groupId);
+      if (context.settings().override().isActive()) {
+        // The recovered layout may lack the move that brought the only surviving copy here.
+        GroupStorage.quarantineGroup(context.dataDirectory(), groupId);
+      } else {
+        GroupStorage.delete(context.dataDirectory(), groupId);
+      }
     } catch (IOException e) {
       context.fatalErrorHandler().accept(e);
     }

@@ -10,6 +10,7 @@ import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.Rejoin;
 import dev.factd.consensus.rejoin.ReplicaState;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.Query;
 import dev.factd.raft.proto.ReplicaProtos.Reply;
 import dev.factd.raft.rpc.GroupChannel;

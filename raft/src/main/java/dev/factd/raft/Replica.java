@@ -14,6 +14,8 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.StateMachine;
+import dev.factd.raft.jraft.RaftNode;
+import dev.factd.raft.jraft.ReplicatorMonitor;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;

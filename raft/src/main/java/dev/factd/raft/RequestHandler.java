@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.proto.ReplicaProtos.Query;

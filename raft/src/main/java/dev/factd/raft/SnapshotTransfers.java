@@ -2,6 +2,7 @@ package dev.factd.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
 import dev.factd.raft.rpc.Responder;

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.factd.consensus.StateMachine;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.storage.SnapshotDirectory;
 import dev.factd.raft.storage.SnapshotFile;
 import java.io.FilterOutputStream;

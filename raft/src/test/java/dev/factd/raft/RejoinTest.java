@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -269,6 +271,37 @@ class RejoinTest {
 
       waitForDescription(cluster, 0, "nodes [1, 2]");
       assertThat(cluster.findLeader()).isEmpty();
+    }
+  }
+
+  @Test
+  void recoveryKeepsTheFilesOfAReplicaThatItsLayoutLacks() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      int unlistedId = cluster.groupId + 1;
+      Path dataDirectory = cluster.getDataDirectory(0);
+      Files.createFile(
+          Files.createDirectories(dataDirectory.resolve("groups/" + unlistedId)).resolve("term"));
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS));
+      cluster.startNodes(0);
+      cluster.getNode(0).node().consensus.deleteGroup(unlistedId);
+      await().until(() -> Files.exists(dataDirectory.resolve("damaged/" + unlistedId + "/term")));
+    }
+  }
+
+  @Test
+  void onlyReplicaOfAGroupThatHadALogDoesNotStartEmpty() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.knownPosition = new LogPosition(1, 5);
+      cluster.startNodes(0);
+      waitForDescription(cluster, 0, "--force-members");
+      assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+
+      cluster.crashNodes(0);
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS));
+      cluster.startNodes(0);
+      cluster.commitValues(1, 10);
     }
   }
 

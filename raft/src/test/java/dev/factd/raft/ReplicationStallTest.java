@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;

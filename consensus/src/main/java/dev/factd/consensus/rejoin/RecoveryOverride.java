@@ -1,5 +1,6 @@
 package dev.factd.consensus.rejoin;
 
+import dev.factd.consensus.CommittedMembers;
 import java.util.Set;
 
 /**
@@ -20,6 +21,15 @@ public record RecoveryOverride(boolean isDiskTrusted, Set<Integer> survivors, lo
       throw new IllegalArgumentException("isDiskTrusted excludes survivors " + survivors);
     }
     survivors = Set.copyOf(survivors);
+  }
+
+  /**
+   * An empty replica has no disk to trust. One whose group includes other nodes than the survivors
+   * may have been created after the recovery.
+   */
+  boolean appliesToEmptyReplica(CommittedMembers known) {
+    return survivors.containsAll(
+        known.targetVoters().isEmpty() ? known.members().voters() : known.targetVoters());
   }
 
   public boolean isActive() {

@@ -110,7 +110,8 @@ public final class Rejoin {
     this.host = host;
     nextQueryId = firstQueryId;
     isEmpty = host.readState().isEmpty();
-    this.override = isEmpty && override.isDiskTrusted() ? RecoveryOverride.NONE : override;
+    this.override =
+        !isEmpty || override.appliesToEmptyReplica(knownMembers) ? override : RecoveryOverride.NONE;
     newestState = readKnownState();
     if (this.override.isActive()) {
       recoveryTerm =

@@ -194,6 +194,15 @@ class ReopenedReplicaTest {
   }
 
   @Test
+  void survivorDoesNotForceAGroupThatIsFoundedWithNewNodes() {
+    ScriptedHost host =
+        openReplica(0, 0, NEW_MEMBERS, CommittedMembers.createFounding(NEW_MEMBERS), Set.of(0));
+    runRoundsAmong(Set.of(0));
+    assertThat(host.members).isEqualTo(NEW_MEMBERS);
+    assertThat(host.rejoin.isRestored()).isFalse();
+  }
+
+  @Test
   void emptyMajorityDoesNotElectTheOnlyLogWhichMayLag() {
     ScriptedHost host = openReplica(0, 0, OLD_MEMBERS, FOUNDING, Set.of());
     openReplica(1, 0, OLD_MEMBERS, FOUNDING, Set.of());

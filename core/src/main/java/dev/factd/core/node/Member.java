@@ -72,7 +72,8 @@ final class Member implements ShardHost, RootListener {
     this.environment = environment;
     this.loop = environment.getNodeLoop();
     ClusterLayout savedLayout = environment.getSavedLayout();
-    this.layout = savedLayout.getGeneration() > 0 ? savedLayout : Genesis.createLayout(config);
+    this.layout =
+        savedLayout.getGeneration() > 0 ? savedLayout : InitialLayout.createLayout(config);
     this.layoutExchange = new LayoutExchange(config);
     this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);

@@ -59,12 +59,7 @@ public record GroupStorage(
                 dataDirectory),
             e);
       }
-      Path firstTarget = resolveGroup(dataDirectory, "damaged", groupId);
-      Path target = firstTarget;
-      for (int copyNumber = 2; Files.exists(target); copyNumber++) {
-        target = Path.of(firstTarget + "." + copyNumber);
-      }
-      moveDirectory(directory, target);
+      Path target = quarantineGroup(dataDirectory, groupId);
       LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId);
       return openVerified(disk, directory, segmentBytes, true);
     }
@@ -102,6 +97,20 @@ public record GroupStorage(
               errors.getFirst()),
           errors.getFirst());
     }
+  }
+
+  /** Moves the files of a closed replica, if it has any, to a new directory in {@code damaged}. */
+  public static Path quarantineGroup(Path dataDirectory, int groupId) throws IOException {
+    Path directory = resolveGroup(dataDirectory, "groups", groupId);
+    Path firstTarget = resolveGroup(dataDirectory, "damaged", groupId);
+    Path target = firstTarget;
+    for (int copyNumber = 2; Files.exists(target); copyNumber++) {
+      target = Path.of(firstTarget + "." + copyNumber);
+    }
+    if (Files.exists(directory)) {
+      moveDirectory(directory, target);
+    }
+    return target;
   }
 
   /** Deletes the files of a closed replica. A crash leaves all of them or none. */

@@ -6,7 +6,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.fact.ShardBackup;
-import dev.factd.core.node.Genesis;
+import dev.factd.core.node.InitialLayout;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
@@ -115,7 +115,7 @@ public final class Restorer {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
-    return Genesis.createLayout(nodes, original.getShardsCount(), replicaCount).toBuilder()
+    return InitialLayout.createLayout(nodes, original.getShardsCount(), replicaCount).toBuilder()
         .setGeneration(LAYOUT_GENERATION)
         .setClusterUid(original.getClusterUid())
         .build();

@@ -1,4 +1,4 @@
-package dev.factd.raft;
+package dev.factd.raft.jraft;
 
 import com.alipay.sofa.jraft.util.LogThreadPoolExecutor;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;

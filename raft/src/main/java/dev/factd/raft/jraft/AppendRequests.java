@@ -1,4 +1,4 @@
-package dev.factd.raft;
+package dev.factd.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;

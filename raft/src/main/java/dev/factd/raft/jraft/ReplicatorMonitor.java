@@ -1,12 +1,14 @@
-package dev.factd.raft;
+package dev.factd.raft.jraft;
 
-import static dev.factd.raft.PrivateMembers.findField;
-import static dev.factd.raft.PrivateMembers.invokeMethod;
+import static dev.factd.raft.jraft.PrivateMembers.findField;
+import static dev.factd.raft.jraft.PrivateMembers.findMethod;
+import static dev.factd.raft.jraft.PrivateMembers.invokeMethod;
 
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * journal/consensus-library.md. They are not replaced: a membership change would wait for ever for
  * a stopped replicator to catch up. Runs on the group thread, which also handles their responses.
  */
-final class ReplicatorMonitor {
+public final class ReplicatorMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatorMonitor.class);
 
   private static final VarHandle STATE = findField(Replicator.class, "state");
@@ -28,6 +30,9 @@ final class ReplicatorMonitor {
   private static final VarHandle RETRY_TIMER = findField(Replicator.class, "blockTimer");
   private static final VarHandle HEARTBEAT_CALL = findField(Replicator.class, "heartbeatInFly");
   private static final VarHandle HEARTBEAT_TIMER = findField(Replicator.class, "heartbeatTimer");
+  private static final Method START_HEARTBEAT_TIMER =
+      findMethod(Replicator.class, "startHeartbeatTimer", long.class);
+  private static final Method SEND_PROBE_REQUEST = findMethod(Replicator.class, "sendProbeRequest");
 
   /**
    * The time that a pool thread gets to send a heartbeat after its timer has expired. A slower one
@@ -37,19 +42,19 @@ final class ReplicatorMonitor {
 
   private ReplicatorMonitor() {}
 
-  static void resumeStalledReplicators(RaftNode node) {
+  public static void resumeStalledReplicators(RaftNode node) {
     for (ThreadId id : node.listReplicators()) {
       if (id.lock() instanceof Replicator replicator) {
         if (hasStoppedHeartbeats(replicator)) {
           LOG.info("Resuming the heartbeats of {}", replicator);
-          invokeMethod(replicator, "startHeartbeatTimer", Utils.nowMs());
+          invokeMethod(replicator, START_HEARTBEAT_TIMER, Utils.nowMs());
         }
         if (isIdle(replicator)
             && Replicator.getNextIndexUnsafe(id) <= node.getLogManager().getLastLogIndex()) {
           LOG.info("Resuming {}", replicator);
           STATE.setVolatile(replicator, Replicator.State.Probe);
           // This unlocks id.
-          invokeMethod(replicator, "sendProbeRequest");
+          invokeMethod(replicator, SEND_PROBE_REQUEST);
         } else {
           id.unlock();
         }

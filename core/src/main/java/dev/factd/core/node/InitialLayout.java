@@ -9,8 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Computes the first layout, identically on every founding node. */
-public final class Genesis {
-  private Genesis() {}
+public final class InitialLayout {
+  private InitialLayout() {}
 
   static ClusterLayout createLayout(NodeConfig config) {
     if (config.initialNodes().isEmpty()) {

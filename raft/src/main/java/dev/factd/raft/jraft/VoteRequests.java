@@ -1,4 +1,4 @@
-package dev.factd.raft;
+package dev.factd.raft.jraft;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogId;

@@ -1,7 +1,8 @@
-package dev.factd.raft;
+package dev.factd.raft.jraft;
 
-import static dev.factd.raft.PrivateMembers.findField;
-import static dev.factd.raft.PrivateMembers.invokeMethod;
+import static dev.factd.raft.jraft.PrivateMembers.findField;
+import static dev.factd.raft.jraft.PrivateMembers.findMethod;
+import static dev.factd.raft.jraft.PrivateMembers.invokeMethod;
 
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.ReadOnlyService;
@@ -30,6 +31,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.raft.rpc.Peers;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +40,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's node with the operations that its public API lacks, and corrections. Thread-safe. */
-final class RaftNode extends NodeImpl {
+public final class RaftNode extends NodeImpl {
   private static final VarHandle TERM = findField(NodeImpl.class, "currTerm");
   private static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf");
   private static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager");
@@ -48,17 +50,23 @@ final class RaftNode extends NodeImpl {
   private static final VarHandle READ_SERVICE = findField(NodeImpl.class, "readOnlyService");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
+  private static final Method INCREASE_TERM_TO =
+      findMethod(NodeImpl.class, "increaseTermTo", long.class, Status.class);
+  private static final Method TRY_ELECT_SELF = findMethod(NodeImpl.class, "tryElectSelf");
+  private static final Method HANDLE_ELECTION_TIMEOUT =
+      findMethod(NodeImpl.class, "handleElectionTimeout");
+  private static final Method HANDLE_VOTE_TIMEOUT = findMethod(NodeImpl.class, "handleVoteTimeout");
 
   /** More than the threads that may add to the FSMCaller's queue at once. */
   private static final int MIN_APPLY_CAPACITY = 64;
 
-  RaftNode(int groupId, int nodeId) {
+  public RaftNode(int groupId, int nodeId) {
     super("group-" + groupId, Peers.toPeerId(nodeId));
     GroupPool.registerGroup(getGroupId());
   }
 
   /** Corrects the state after {@link #init}, before any message is handled. */
-  void completeInit() throws InterruptedException {
+  public void completeInit() throws InterruptedException {
     // ReadIndex is not used, and its service has two threads.
     ReadOnlyService readService = (ReadOnlyService) READ_SERVICE.get(this);
     readService.shutdown();
@@ -69,15 +77,15 @@ final class RaftNode extends NodeImpl {
     }
   }
 
-  LogManager getLogManager() {
+  public LogManager getLogManager() {
     return (LogManager) LOG_MANAGER.get(this);
   }
 
-  FSMCaller getFsmCaller() {
+  public FSMCaller getFsmCaller() {
     return (FSMCaller) FSM_CALLER.get(this);
   }
 
-  ReplicaState readState() {
+  public ReplicaState readState() {
     readLock.lock();
     try {
       LogId lastEntry = getLogManager().getLastLogId(false);
@@ -96,7 +104,11 @@ final class RaftNode extends NodeImpl {
    * Appends all of {@code payloads} if this node leads in {@code term}, and otherwise none. Unlike
    * {@link #apply}, it waits when a queue is full, so it never drops one entry and stores the next.
    */
-  void appendAll(long term, List<byte[]> payloads) {
+  public void appendAll(long term, List<byte[]> payloads) {
+    GroupPool.runWithSubmittedTasks(() -> appendUnderLock(term, payloads));
+  }
+
+  private void appendUnderLock(long term, List<byte[]> payloads) {
     writeLock.lock();
     try {
       ConfigurationEntry configuration = readConfiguration();
@@ -128,7 +140,7 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Commits through {@code entry}, which is known to be committed, if this follower has it. */
-  void commitThrough(LogPosition entry) {
+  public void commitThrough(LogPosition entry) {
     readLock.lock();
     try {
       if (getNodeState() == State.STATE_FOLLOWER
@@ -142,7 +154,7 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Returns whether a commit can be queued for the FSMCaller without blocking. */
-  boolean hasApplyCapacity() {
+  public boolean hasApplyCapacity() {
     return getFsmCaller().hasAvailableCapacity(MIN_APPLY_CAPACITY);
   }
 
@@ -150,7 +162,7 @@ final class RaftNode extends NodeImpl {
    * Runs {@code action} under the node's lock if that is free, this node follows in {@code term},
    * and the entries after {@code index} are in memory. Returns whether it ran.
    */
-  boolean tryRunAsFollower(long term, long index, Runnable action) {
+  public boolean tryRunAsFollower(long term, long index, Runnable action) {
     if (!writeLock.tryLock()) {
       return false;
     }
@@ -168,7 +180,7 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Returns the last committed index that every member has, or 0 unless this node leads. */
-  long findReplicatedIndex() {
+  public long findReplicatedIndex() {
     readLock.lock();
     try {
       if (getNodeState() != State.STATE_LEADER) {
@@ -190,17 +202,17 @@ final class RaftNode extends NodeImpl {
     return ((ReplicatorGroup) REPLICATORS.get(this)).listReplicators();
   }
 
-  long getCommitIndex() {
+  public long getCommitIndex() {
     return readBallotBox().getLastCommittedIndex();
   }
 
   /** Becomes a follower in {@code term} if that is higher than the current term. */
-  void adoptTerm(long term) {
+  public void adoptTerm(long term) {
     writeLock.lock();
     try {
       if (term > readTerm()) {
         invokeMethod(
-            this, "increaseTermTo", term, new Status(RaftError.EHIGHERTERMRESPONSE, "rejoin"));
+            this, INCREASE_TERM_TO, term, new Status(RaftError.EHIGHERTERMRESPONSE, "rejoin"));
       }
     } finally {
       writeLock.unlock();
@@ -208,13 +220,13 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Ends {@code term} and asks for votes at once: its followers would refuse a pre-vote. */
-  void campaignAfterTerm(long term) {
+  public void campaignAfterTerm(long term) {
     adoptTerm(term + 1);
-    invokeMethod(this, "tryElectSelf");
+    invokeMethod(this, TRY_ELECT_SELF);
   }
 
   /** Makes a follower treat its leader as failed, so that it grants pre-votes. */
-  void expireLeader() {
+  public void expireLeader() {
     if (getNodeState() == State.STATE_FOLLOWER) {
       LEADER_TIME.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
     }
@@ -278,14 +290,14 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Makes a follower that is a voter ask for pre-votes. */
-  void startPreVote() {
+  public void startPreVote() {
     expireLeader();
-    invokeMethod(this, "handleElectionTimeout");
+    invokeMethod(this, HANDLE_ELECTION_TIMEOUT);
   }
 
   /** Makes a candidate give up its election and ask for pre-votes again. */
-  void restartElection() {
-    invokeMethod(this, "handleVoteTimeout");
+  public void restartElection() {
+    invokeMethod(this, HANDLE_VOTE_TIMEOUT);
   }
 
   private Set<Integer> listEarlierVoters() {
@@ -311,7 +323,7 @@ final class RaftNode extends NodeImpl {
   }
 
   /** Returns the last configuration in the log. */
-  ConfigurationEntry readConfiguration() {
+  public ConfigurationEntry readConfiguration() {
     readLock.lock();
     try {
       return (ConfigurationEntry) CONFIGURATION.get(this);
