@@ -8,7 +8,7 @@ A lookup must see every acknowledged write, with no clock assumption, and go on 
 
 The quorum barrier is the default. ReadIndex is never faster, and stops lookups for 1 s when the root leader pauses. Read leases
 save 0.4 ms on loopback and 4 ms with a delay between nodes, but assume bounded drift, and a failed node stops lookups for up to 265 ms.
-Both remain behind `--barrier`.
+Both were behind `--barrier` until release 0.3.0, and are now in `experiments/barriers/variants.patch`.
 
 Two changes to the design made it simpler:
 
@@ -106,8 +106,7 @@ same time, on 10 cores each. At that commit, an answer of any status ended a gap
 A busy node sent 31 of 32 rounds only to the voters that had answered first, which halves the barrier's messages on three nodes. With 60,000
 lookups/s for 9 s and no storm, the servers used 100, 108, 100 CPU seconds, against 103, 100, 104 without the change. Other jobs were overloading the
 machine. Lookup p50 was 10.2, 4.5, 2.7 ms against 12.2, 9.1, 4.6, but it fell from run to run, and the change always ran second. The result is
-inconclusive, and the change lets one slow voter delay a round, so it remains only as
-`experiments/barriers/fastest-majority.patch`.
+inconclusive, and the change lets one slow voter delay a round, so it was not adopted then. [message-load.md](message-load.md) has the later version, which hedges.
 
 ## Checks
 

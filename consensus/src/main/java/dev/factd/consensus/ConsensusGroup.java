@@ -6,6 +6,11 @@ public interface ConsensusGroup {
   long RECOVERING = Long.MAX_VALUE;
 
   /**
+   * Learners get entries at once when they add up to this size, and otherwise may lag by 300 ms.
+   */
+  int LEARNER_BATCH_BYTES = 16 << 10;
+
+  /**
    * Appends an entry if this replica still leads in {@code term}. Either the entry is applied here,
    * after all that were appended before it, or {@link StateMachine#onLeaderStop} is called. The
    * entry is never stored with another term. The caller bounds the bytes in flight.

@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
@@ -18,11 +19,17 @@ import java.util.stream.Stream;
 final class Leadership {
   private static final long NO_TERM = -1;
 
+  final LearnerBatcher learners;
+
   private final int nodeId;
   private final RaftNode node;
   private final GroupChannel channel;
   private final Delivery delivery;
   private final GroupThread thread;
+
+  // Batched learners get commit notices until the last large entry is announced.
+  private volatile long lastLargeEntryIndex;
+  private volatile long announcedIndex;
 
   // Guarded by this. The queued payloads all belong to openTerm.
   private long openTerm = NO_TERM;
@@ -35,6 +42,7 @@ final class Leadership {
     this.channel = channel;
     this.delivery = delivery;
     this.thread = thread;
+    this.learners = new LearnerBatcher(channel, delivery);
   }
 
   /** Starts to accept appends for {@code term}, and for no other. Any thread may call it. */
@@ -63,6 +71,12 @@ final class Leadership {
     }
     if (!payloads.isEmpty()) {
       node.appendAll(term, payloads);
+      long byteCount = payloads.stream().mapToLong(payload -> payload.length).sum();
+      if (byteCount >= ConsensusGroup.LEARNER_BATCH_BYTES) {
+        lastLargeEntryIndex = node.getLogManager().getLastLogIndex() + payloads.size();
+      }
+      GroupPool.runWithSubmittedTasks(() -> node.appendAll(term, payloads));
+      learners.onAppended(byteCount);
     }
   }
 
@@ -71,8 +85,10 @@ final class Leadership {
     if (node.isLeader(false)) {
       CommitNotice notice =
           CommitNotice.newBuilder().setIndex(position.index()).setTerm(position.term()).build();
+      boolean hasLargeEntry = announcedIndex < lastLargeEntryIndex;
+      announcedIndex = position.index();
       for (int recipient : recipients) {
-        if (recipient != nodeId) {
+        if (recipient != nodeId && (hasLargeEntry || !learners.isBatched(recipient))) {
           channel.sendMessage(recipient, notice);
         }
       }

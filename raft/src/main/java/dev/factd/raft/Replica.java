@@ -147,7 +147,7 @@ final class Replica {
 
   void handleFrame(int senderId, Frame frame) {
     if (frame.isResponse()) {
-      channel.handleResponse(frame);
+      leadership.learners.handleResponse(senderId, frame);
     } else {
       requests.handleRequest(senderId, frame);
     }
@@ -227,6 +227,7 @@ final class Replica {
     channel.expireCalls();
     ReplicatorMonitor.resumeStalledReplicators(node);
     requests.onTick();
+    leadership.learners.onTick();
     rejoin.onTick();
     elections.onTick();
     snapshotter.saveEarlyIfDue(node);

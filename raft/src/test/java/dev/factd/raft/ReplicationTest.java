@@ -4,11 +4,16 @@ import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Members;
+import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +162,32 @@ class ReplicationTest {
       cluster.commitValues(1, 10);
       cluster.waitForConvergence();
       assertThat(cluster.committedValues).doesNotContain("rejected");
+    }
+  }
+
+  @Test
+  void manyLearnersGetAllEntriesAndNoCommitNoticeForSmallOnes() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startNodes(0, 1, 2, 3, 4);
+      cluster.changeMembers(new Members(List.of(0), List.of(1, 2, 3, 4)));
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+      AtomicInteger noticeCount = new AtomicInteger();
+      cluster.frameInterceptor =
+          received -> {
+            noticeCount.addAndGet(received.getMessage() instanceof CommitNotice ? 1 : 0);
+            received.deliver();
+          };
+
+      for (int count = 0; count < 20; count++) {
+        cluster.commitValues(1, 10);
+      }
+      cluster.waitForConvergence();
+      assertThat(noticeCount).hasValue(0);
+
+      cluster.commitValues(20, 4 * ConsensusGroup.LEARNER_BATCH_BYTES);
+      cluster.waitForConvergence();
+      await().until(() -> noticeCount.get() > 0);
     }
   }
 

@@ -11,10 +11,10 @@ import org.junit.jupiter.api.Test;
 
 /** Five nodes, of which 0 and 1 send each other one message in each tick. */
 final class RouteTableTest {
-  private static final int NODE_COUNT = 5;
+  private static final int CLUSTER_SIZE = 5;
 
   private final List<RouteTable> tables =
-      IntStream.range(0, NODE_COUNT).mapToObj(id -> new RouteTable(new TestLinks(id))).toList();
+      IntStream.range(0, CLUSTER_SIZE).mapToObj(id -> new RouteTable(new TestLinks(id))).toList();
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
   private BiPredicate<Integer, Integer> isLinkBroken = (_, _) -> false;
   private int probeCount;
@@ -154,7 +154,7 @@ final class RouteTableTest {
 
     @Override
     public List<Integer> listRelayIds() {
-      return IntStream.range(0, NODE_COUNT).filter(id -> id != nodeId).boxed().toList();
+      return IntStream.range(0, CLUSTER_SIZE).filter(id -> id != nodeId).boxed().toList();
     }
   }
 }

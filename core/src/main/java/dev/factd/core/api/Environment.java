@@ -46,6 +46,11 @@ public interface Environment {
   /** Reports that this node has become degraded, or has recovered. */
   default void onDegradationChange(HealthReport report) {}
 
+  /** Returns the number of nodes that get barriers and root entries from one node. */
+  default int getRelayFanout() {
+    return 12;
+  }
+
   /** Returns a seed that differs between runs of the node. */
   long getRandomSeed();
 

@@ -186,6 +186,7 @@ final class Member implements ShardHost, RootListener {
       nextHeartbeatNanos +=
           (latenessNanos / HEARTBEAT_INTERVAL_NANOS + 1) * HEARTBEAT_INTERVAL_NANOS;
       health.tick();
+      root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
       replicas.advanceMoves(failureDetector.createDemotionPolicy(layout));

@@ -10,17 +10,28 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Runs barrier rounds for the requests that wait. A round completes when the evidence table has
  * reached the revision that {@link VoterReplies} derives from its replies. A waiter is served only
- * by a round that started after it arrived. Runs on the node loop, apart from the public methods.
+ * by a round that started after it arrived.
+ *
+ * <p>A round asks the fastest majority of each group, or this node's relay in place of the root
+ * voters. It asks all voters if an earlier round is overdue, and periodically to find faster ones.
+ * Runs on the node loop, apart from the public methods.
  */
 public final class Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * A relay gets this much longer than a voter, so that a pause does not send all nodes to the
+   * voters.
+   */
+  private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** A group leader's claim to lead in {@code term}. */
   public record LeaderClaim(int groupId, long term, List<Integer> voters) {}
@@ -44,7 +55,6 @@ public final class Barrier {
   private final Pacing pacing = new Pacing();
   private final WaiterQueue waiters;
   private final CoalescedTask roundStart;
-  private final CoalescedTask roundTimer;
   private final LeadershipChecks leadershipChecks;
 
   // Rounds that have enough replies, and wait for the evidence table to reach their revision.
@@ -56,6 +66,10 @@ public final class Barrier {
   private long completedRound;
   private long startedNanos;
   private long completedNanos;
+  private long probedNanos;
+  // Since when rounds have been outstanding without any completing.
+  private long outstandingSinceNanos;
+  private int relayId = RelayTree.NO_RELAY;
 
   // One round at a time is timed until it has its majority.
   private long timedRound;
@@ -78,11 +92,11 @@ public final class Barrier {
     this.replies = replies;
     this.host = host;
     this.roundStart = new CoalescedTask(loop, this::startRoundIfDue);
-    this.roundTimer = new CoalescedTask(loop, this::startRoundIfDue);
     String message = "node " + nodeId + " has not caught up with a majority of the root voters";
     this.waiters = new WaiterQueue(message);
-    this.leadershipChecks = new LeadershipChecks(message + " and of the shard");
+    this.leadershipChecks = new LeadershipChecks(nodeId, message + " and of the shard");
     this.startedNanos = loop.getNanoTime();
+    this.probedNanos = startedNanos;
   }
 
   /** Whether a round has completed recently. It is false on the minority side. */
@@ -113,6 +127,10 @@ public final class Barrier {
         });
   }
 
+  void setRelayId(int relayId) {
+    this.relayId = relayId;
+  }
+
   private Waiter createWaiter(Runnable onSuccess, Consumer<RequestException> onFailure) {
     return new Waiter(startedRound + 1, loop.getNanoTime(), onSuccess, onFailure);
   }
@@ -123,43 +141,58 @@ public final class Barrier {
     roundStart.queueRun();
   }
 
-  /** Rounds overlap, so that a long round trip does not add up to its double. */
+  /** Waiters share the next round while one is in flight, unless that takes long. */
   private void startRoundIfDue() {
-    if (!isRoundNeeded) {
-      return;
-    }
-    long elapsedNanos = loop.getNanoTime() - startedNanos;
-    long delayNanos = pacing.getRoundIntervalNanos() - elapsedNanos;
-    if (delayNanos <= 0) {
-      if (majorityRound == startedRound
-          || (isHealthy && elapsedNanos >= pacing.getOverlapNanos())) {
-        startRound();
-      }
-    } else {
-      roundTimer.scheduleRun(delayNanos);
+    if (isRoundNeeded
+        && (majorityRound == startedRound
+            || (isHealthy && loop.getNanoTime() - startedNanos >= pacing.getOverlapNanos()))) {
+      startRound();
     }
   }
 
   private void startRound() {
     isRoundNeeded = false;
-    startedRound++;
     startedNanos = loop.getNanoTime();
+    if (completedRound == startedRound) {
+      outstandingSinceNanos = startedNanos;
+    }
+    startedRound++;
     if (timedRound <= majorityRound) {
       timedRound = startedRound;
       timedStartNanos = startedNanos;
     }
-    Map<Integer, Sync.Builder> requests = new LinkedHashMap<>();
-    replies.addRequests(requests);
-    leadershipChecks.addRequests(requests);
+    Map<Integer, Sync.Builder> requests = createRequests();
     requests.values().forEach(sync -> sync.setIncarnation(incarnation).setRound(startedRound));
-    Sync.Builder localRequest = requests.remove(nodeId);
+    Sync.Builder localRequest = Objects.requireNonNull(requests.remove(nodeId));
     requests.forEach(host::sendSync);
-    if (localRequest != null) {
-      Sync localReply = host.answerLocalRequest(localRequest.build());
-      recordReply(nodeId, localReply);
-      leadershipChecks.refuseEndedClaims(localReply);
-    }
+    Sync localReply = host.answerLocalRequest(localRequest.build());
+    recordReply(nodeId, localReply);
+    leadershipChecks.refuseEndedClaims(localReply);
     completeWaiters();
+  }
+
+  /** Returns the requests of a new round by recipient. This node is always one. */
+  private Map<Integer, Sync.Builder> createRequests() {
+    long overdueNanos = startedNanos - outstandingSinceNanos - pacing.getHedgeNanos();
+    boolean asksAllVoters =
+        !isHealthy || overdueNanos >= 0 || startedNanos - probedNanos >= PROBE_INTERVAL_NANOS;
+    if (asksAllVoters) {
+      probedNanos = startedNanos;
+    }
+    Map<Integer, Sync.Builder> requests = new LinkedHashMap<>();
+    requests.put(nodeId, Sync.newBuilder());
+    if (relayId == RelayTree.NO_RELAY || !isHealthy || overdueNanos >= RELAY_TIMEOUT_NANOS) {
+      replies.addRequests(requests, asksAllVoters, relayId == RelayTree.NO_RELAY);
+    }
+
+    if (relayId != RelayTree.NO_RELAY) {
+      requests
+          .computeIfAbsent(relayId, _ -> Sync.newBuilder())
+          .setIsRelayed(true)
+          .setIsSubscription(true);
+    }
+    leadershipChecks.addRequests(requests, asksAllVoters);
+    return requests;
   }
 
   void recordReply(int senderId, Sync reply) {
@@ -193,6 +226,7 @@ public final class Barrier {
         && targets.getFirst().revision() <= table.getRevision()) {
       completedRound = targets.remove().round();
       completedNanos = loop.getNanoTime();
+      outstandingSinceNanos = completedNanos;
       isHealthy = true;
     }
     waiters.releaseWaiters(completedRound);
@@ -222,9 +256,11 @@ public final class Barrier {
     waiters.expireWaiters(cutoffNanos);
     leadershipChecks.expireWaiters(cutoffNanos);
     boolean hasWaiters = !waiters.isEmpty() || leadershipChecks.hasWaiters();
-    long repeatNanos = hasWaiters ? pacing.getFlushIntervalNanos() : PROBE_INTERVAL_NANOS;
+    long repeatNanos = hasWaiters ? pacing.getHedgeNanos() : PROBE_INTERVAL_NANOS;
     if (!isHealthy || now - startedNanos >= repeatNanos) {
       startRound();
+    } else {
+      startRoundIfDue();
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
@@ -27,8 +28,7 @@ final class EvidenceFeed {
   private static final long RESEND_NANOS_PER_BYTE = 200;
   private static final int MAX_RESEND_SHIFT = 4;
 
-  // Only an idle leader sends a large entry at once, or a node would get a copy from every peer.
-  private static final int LARGE_ENTRY_BYTES = 16 << 10;
+  // The log delivers a large entry promptly, so it is sent here only if that has failed.
   private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Applies a stable entry to the root state. */
@@ -140,8 +140,11 @@ final class EvidenceFeed {
     }
   }
 
-  /** Fills in this node's progress, and the entries that the peer lacks. */
-  void fillSync(int peerId, Sync.Builder sync, boolean isIdleLeader) {
+  /**
+   * Fills in this node's progress, and the entries that the peer lacks. Entries that it has not
+   * acknowledged are repeated only if {@code mayResend}.
+   */
+  void fillSync(int peerId, Sync.Builder sync, boolean mayResend) {
     sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
     Peer peer = getPeer(peerId);
     if (peer.receivedRevision >= receivedRevision
@@ -164,7 +167,8 @@ final class EvidenceFeed {
     long now = loop.getNanoTime();
     long timeoutNanos =
         (RESEND_NANOS + unacknowledgedBytes * RESEND_NANOS_PER_BYTE) << peer.resendCount;
-    if (peer.sentRevision <= peer.receivedRevision || now - peer.progressNanos >= timeoutNanos) {
+    if (peer.sentRevision <= peer.receivedRevision
+        || (mayResend && now - peer.progressNanos >= timeoutNanos)) {
       if (peer.sentRevision > peer.receivedRevision) {
         peer.resendCount = Math.min(peer.resendCount + 1, MAX_RESEND_SHIFT);
       }
@@ -178,8 +182,7 @@ final class EvidenceFeed {
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
       Link link = missing.remove();
       int entryBytes = link.entry().getPayload().size();
-      if (!isIdleLeader
-          && entryBytes >= LARGE_ENTRY_BYTES
+      if (entryBytes >= ConsensusGroup.LEARNER_BATCH_BYTES
           && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS) {
         break;
       }

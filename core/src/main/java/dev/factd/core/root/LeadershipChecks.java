@@ -4,8 +4,11 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.root.Barrier.LeaderClaim;
 import dev.factd.core.wire.Sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Confirms the leadership of this node's groups in the messages of barrier rounds, and holds the
@@ -25,9 +28,11 @@ final class LeadershipChecks {
   }
 
   private final Int2ObjectLinkedOpenHashMap<Group> groups = new Int2ObjectLinkedOpenHashMap<>();
+  private final int nodeId;
   private final String timeoutMessage;
 
-  LeadershipChecks(String timeoutMessage) {
+  LeadershipChecks(int nodeId, String timeoutMessage) {
+    this.nodeId = nodeId;
     this.timeoutMessage = timeoutMessage;
   }
 
@@ -45,12 +50,20 @@ final class LeadershipChecks {
     return groups.values().stream().anyMatch(group -> !group.waiters.isEmpty());
   }
 
-  void addRequests(Map<Integer, Sync.Builder> requests) {
+  void addRequests(Map<Integer, Sync.Builder> requests, boolean asksAllVoters) {
     for (Group group : groups.values()) {
       if (!group.waiters.isEmpty()) {
-        for (int voter : group.claim.voters()) {
+        List<Integer> voters = group.claim.voters();
+        Set<Integer> recipientIds =
+            new TreeSet<>(
+                asksAllVoters
+                    ? voters
+                    : group.confirmedRounds.selectMajority(voters, requests.keySet()));
+        // This node's own reply also shows when the claimed term has ended.
+        recipientIds.add(nodeId);
+        for (int recipientId : recipientIds) {
           requests
-              .computeIfAbsent(voter, _ -> Sync.newBuilder())
+              .computeIfAbsent(recipientId, _ -> Sync.newBuilder())
               .addGroupIds(group.claim.groupId());
         }
       }
@@ -62,6 +75,8 @@ final class LeadershipChecks {
       Group group = groups.get(reply.getGroupIds(index));
       if (group != null && reply.getTerms(index) <= group.claim.term()) {
         group.confirmedRounds.recordValue(senderId, reply.getRound());
+      } else if (group != null) {
+        group.confirmedRounds.recordRefusal(senderId);
       }
     }
   }

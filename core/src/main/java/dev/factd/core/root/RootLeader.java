@@ -26,6 +26,7 @@ final class RootLeader {
   private final EventLoop loop;
   private final Pacing pacing;
   private final CoalescedTask flush;
+  private final CoalescedTask flushTimer;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
@@ -45,6 +46,7 @@ final class RootLeader {
     this.group = group;
     this.loop = loop;
     this.flush = new CoalescedTask(loop, this::flushEntry);
+    this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
   }
 
@@ -73,11 +75,6 @@ final class RootLeader {
     isStopped = true;
   }
 
-  /** Whether a further entry will soon tell the replicas that the earlier ones are committed. */
-  boolean hasBacklog() {
-    return entriesInFlight > 0 || !unsentGroups.isEmpty();
-  }
-
   void onEntryCommitted(int payloadBytes) {
     entriesInFlight--;
     bytesInFlight -= payloadBytes;
@@ -102,14 +99,17 @@ final class RootLeader {
     return byteCount;
   }
 
+  /** Small writes share the next entry while one is in flight. */
   private void queueFlush() {
     if (!flush.isPending()
         && !unsentGroups.isEmpty()
         && entriesInFlight < MAX_ENTRIES_IN_FLIGHT
         && bytesInFlight < pacing.getRootWindowBytes()) {
-      long delayNanos = flushedNanos + pacing.getRootEntryIntervalNanos() - loop.getNanoTime();
-      if (delayNanos > 0) {
-        flush.scheduleRun(delayNanos);
+      long delayNanos = flushedNanos + Pacing.MAX_BATCH_DELAY_NANOS - loop.getNanoTime();
+      if (delayNanos > 0
+          && entriesInFlight > 0
+          && unsentBytes < ConsensusGroup.LEARNER_BATCH_BYTES) {
+        flushTimer.scheduleRun(delayNanos);
       } else {
         flush.queueRun();
       }

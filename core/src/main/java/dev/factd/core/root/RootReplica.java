@@ -153,10 +153,6 @@ public final class RootReplica implements StateMachine {
     return directory.getLeaderId(LeaderDirectory.ROOT_GROUP);
   }
 
-  boolean isIdleLeader() {
-    return leader != null && !leader.hasBacklog();
-  }
-
   /** Requires that this replica leads. */
   public void appendEntry(RootEntry entry) {
     Objects.requireNonNull(leader).appendEntry(entry);
@@ -245,6 +241,13 @@ public final class RootReplica implements StateMachine {
     }
   }
 
+  /** Selects this node's relay among the healthy nodes. Call it with each heartbeat. */
+  public void selectRelay(int nodeId, int fanout) {
+    barrier.setRelayId(
+        RelayTree.findRelayId(
+            getLayout(), nodeId, fanout, id -> directory.getHealthyNanos(id) >= 0));
+  }
+
   public void tick() {
     barrier.getPacing().setNodeCount(getLayout().getNodesCount());
     exchange.tick();
@@ -281,6 +284,10 @@ public final class RootReplica implements StateMachine {
     }
     if (leader != null && leader.term == term) {
       leader.onEntryCommitted(payload.length);
+    }
+    if (payload.length >= ConsensusGroup.LEARNER_BATCH_BYTES && barrier.isHealthy()) {
+      // The entries that follow a large one are pushed only to a node that is known to have it.
+      barrier.await(() -> {}, _ -> {});
     }
     exchangeAdvance.queueRun();
   }

@@ -3,7 +3,10 @@ package dev.factd.core.root;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Sync;
-import dev.factd.protocol.NodeInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 
@@ -12,13 +15,19 @@ import java.util.function.IntToLongFunction;
  * barrier and entries to the feed. Runs on the node loop.
  */
 final class SyncExchange implements Barrier.Host {
+  private static final long SUBSCRIPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   final Barrier barrier;
   private final int nodeId;
   private final RootReplica root;
   private final EvidenceFeed feed;
   private final BiConsumer<Integer, PeerMessage> sender;
   private final IntToLongFunction shardVotingTerms;
-  private long pushedProgress;
+  private final EventLoop loop;
+  // By subscriber, the time of its last request.
+  private final Map<Integer, Long> subscriptionNanos = new HashMap<>();
+  private long pushedReceivedRevision;
+  private long pushedStableRevision;
 
   SyncExchange(
       int nodeId,
@@ -30,6 +39,7 @@ final class SyncExchange implements Barrier.Host {
       IntToLongFunction shardVotingTerms) {
     this.nodeId = nodeId;
     this.root = root;
+    this.loop = loop;
     this.feed = feed;
     this.sender = sender;
     this.shardVotingTerms = shardVotingTerms;
@@ -48,7 +58,13 @@ final class SyncExchange implements Barrier.Host {
   }
 
   private void answerRequest(int senderId, Sync request) {
-    if (request.getRound() > 0 || request.getEntriesCount() > 0) {
+    if (request.getIsSubscription()) {
+      subscriptionNanos.put(senderId, loop.getNanoTime());
+    }
+    if (request.getIsRelayed()) {
+      // After a failure, the requester repeats its round.
+      barrier.await(() -> sendSync(senderId, createReply(request).setIsRelayed(true)), _ -> {});
+    } else if (request.getRound() > 0) {
       sendSync(senderId, createReply(request));
     }
   }
@@ -75,7 +91,7 @@ final class SyncExchange implements Barrier.Host {
 
   @Override
   public void sendSync(int peerId, Sync.Builder sync) {
-    feed.fillSync(peerId, sync, root.isIdleLeader());
+    feed.fillSync(peerId, sync, sync.getRound() > 0);
     sender.accept(peerId, PeerMessage.newBuilder().setSync(sync).build());
   }
 
@@ -86,30 +102,51 @@ final class SyncExchange implements Barrier.Host {
 
   /** Applies the entries that have become stable, and serves the requests that waited for them. */
   void advance() {
-    pushProgress();
+    pushReceivedEntries();
     feed.applyStableEntries();
     barrier.advance();
-    pushProgress();
+    pushStableEntries();
   }
 
   void tick() {
+    subscriptionNanos.values().removeIf(nanos -> loop.getNanoTime() - nanos > SUBSCRIPTION_NANOS);
     barrier.tick();
   }
 
-  /** Without being asked, the leader tells every node of new entries and of their stability. */
-  private void pushProgress() {
-    long progress = feed.getReceivedRevision() + root.getTable().getRevision();
-    if (isLeader() && progress != pushedProgress) {
-      pushedProgress = progress;
-      broadcastSync();
+  /** A revision becomes stable as the leader and the other voters report it to each other. */
+  private void pushReceivedEntries() {
+    if (feed.getReceivedRevision() == pushedReceivedRevision) {
+      return;
+    }
+    pushedReceivedRevision = feed.getReceivedRevision();
+    if (isLeader()) {
+      feed.getVoters().forEach(this::pushSync);
+    } else if (feed.getVoters().contains(nodeId)
+        && root.getLeaderId() != LeaderDirectory.NO_LEADER) {
+      pushSync(root.getLeaderId());
     }
   }
 
-  private void broadcastSync() {
-    for (NodeInfo node : root.getLayout().getNodesList()) {
-      if (node.getId() != nodeId) {
-        sendSync(node.getId(), Sync.newBuilder());
+  /** The leader and the relays send stable entries to their subscribers, which do not reply. */
+  private void pushStableEntries() {
+    if (root.getTable().getRevision() == pushedStableRevision) {
+      return;
+    }
+    pushedStableRevision = root.getTable().getRevision();
+    List<Integer> voters = feed.getVoters();
+    if (isLeader() || !voters.contains(nodeId)) {
+      for (int subscriberId : subscriptionNanos.keySet()) {
+        // One of three voters forms a majority with the leader, and so knows what is stable.
+        if (voters.size() > 3 || !voters.contains(subscriberId)) {
+          pushSync(subscriberId);
+        }
       }
+    }
+  }
+
+  private void pushSync(int peerId) {
+    if (peerId != nodeId) {
+      sendSync(peerId, Sync.newBuilder());
     }
   }
 

@@ -7,7 +7,8 @@ import java.util.Map;
 
 /**
  * Takes the highest revision among a majority of the root voters. That majority intersects the one
- * that made a revision stable. Runs on the node loop.
+ * that made a revision stable. A relay replies with the result of such a round. Runs on the node
+ * loop.
  */
 final class VoterReplies {
   /** {@code revision} covers every revision that was stable when {@code round} started. */
@@ -17,26 +18,39 @@ final class VoterReplies {
   private final MajorityTracker repliedRounds = new MajorityTracker();
   private final Int2LongOpenHashMap repliedRevisions = new Int2LongOpenHashMap();
 
+  private Target relayedTarget = new Target(0, 0);
+
   VoterReplies(EvidenceFeed feed) {
     this.feed = feed;
   }
 
-  void addRequests(Map<Integer, Sync.Builder> requests) {
-    for (int voter : feed.getVoters()) {
-      requests.put(voter, Sync.newBuilder());
+  void addRequests(
+      Map<Integer, Sync.Builder> requests, boolean asksAllVoters, boolean isSubscription) {
+    List<Integer> voters = feed.getVoters();
+    for (int voter :
+        asksAllVoters ? voters : repliedRounds.selectMajority(voters, requests.keySet())) {
+      requests.computeIfAbsent(voter, _ -> Sync.newBuilder()).setIsSubscription(isSubscription);
     }
   }
 
   void recordReply(int senderId, Sync reply) {
+    if (reply.getIsRelayed() && reply.getRound() > relayedTarget.round) {
+      relayedTarget = new Target(reply.getRound(), reply.getStableRevision());
+    }
     if (reply.getIsCaughtUp()) {
       repliedRounds.recordValue(senderId, reply.getRound());
       repliedRevisions.mergeLong(senderId, reply.getReceivedRevision(), Math::max);
+    } else {
+      repliedRounds.recordRefusal(senderId);
     }
   }
 
   Target findTarget() {
     List<Integer> voters = feed.getVoters();
     long round = repliedRounds.findMajorityValue(voters);
+    if (round <= relayedTarget.round) {
+      return relayedTarget;
+    }
     long revision = 0;
     for (int voter : voters) {
       if (repliedRounds.getValue(voter) >= round) {

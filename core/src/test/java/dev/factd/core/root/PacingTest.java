@@ -22,8 +22,7 @@ class PacingTest {
     pacing.recordRoundTrip(5_000 * MILLISECOND);
 
     assertThat(pacing.getFlushIntervalNanos()).isZero();
-    assertThat(pacing.getRoundIntervalNanos()).isZero();
-    assertThat(pacing.getRootEntryIntervalNanos()).isZero();
+    assertThat(pacing.getOverlapNanos()).isLessThan(MILLISECOND);
   }
 
   @Test
@@ -39,10 +38,9 @@ class PacingTest {
   }
 
   @Test
-  void largeClusterBoundsLoadOnRootVoters() {
+  void largeClusterBoundsTheCopiesOfRootEntriesInFlight() {
     pacing.setNodeCount(48);
 
-    assertThat(48 * 1_000 * MILLISECOND / pacing.getRoundIntervalNanos()).isLessThan(8_000);
     assertThat(47 * pacing.getRootWindowBytes()).isLessThanOrEqualTo(8 << 20);
   }
 }

@@ -37,6 +37,7 @@ public final class GroupChannel {
       int nodeId,
       Class<?> requestType,
       long lastIndex,
+      int entryBytes,
       long deadlineNanos,
       InvokeCallback callback) {}
 
@@ -83,7 +84,10 @@ public final class GroupChannel {
         request instanceof AppendEntriesRequest append
             ? append.getPrevLogIndex() + append.getEntriesCount()
             : -1;
-    calls.put(callId, new Call(nodeId, request.getClass(), lastIndex, deadlineNanos, callback));
+    int entryBytes = request instanceof AppendEntriesRequest append ? append.getData().size() : 0;
+    calls.put(
+        callId,
+        new Call(nodeId, request.getClass(), lastIndex, entryBytes, deadlineNanos, callback));
     if (transport.isConnected(nodeId)) {
       sendFrame(nodeId, new Frame(groupId, callId, false, request));
     } else {
@@ -121,6 +125,12 @@ public final class GroupChannel {
     return call == null ? -1 : call.lastIndex;
   }
 
+  /** Returns the size of the payloads that an outstanding call carries, or 0. */
+  public int getEntryBytesOfCall(long callId) {
+    Call call = calls.get(callId);
+    return call == null ? 0 : call.entryBytes;
+  }
+
   /** Runs on the group thread. */
   public void handleResponse(Frame frame) {
     Call call = calls.remove(frame.callId());
@@ -131,7 +141,13 @@ public final class GroupChannel {
       long deadlineNanos = computeDeadline(BULK_TIMEOUT_MILLIS);
       calls.put(
           frame.callId(),
-          new Call(call.nodeId, call.requestType, call.lastIndex, deadlineNanos, call.callback));
+          new Call(
+              call.nodeId,
+              call.requestType,
+              call.lastIndex,
+              call.entryBytes,
+              deadlineNanos,
+              call.callback));
     } else {
       call.callback.complete(frame.message(), null);
     }

@@ -17,6 +17,7 @@ import dev.factd.simulation.oracle.RecordingNode;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
+import dev.factd.simulation.runtime.TimingModel;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -146,6 +147,14 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public NoticeLog createNoticeLog(int shard) {
     return new MemoryNoticeLog();
+  }
+
+  /** A small fanout gives the small clusters of random simulations several levels of relays. */
+  @Override
+  public int getRelayFanout() {
+    return cluster.getScheduler().getTiming() instanceof TimingModel.Randomized
+        ? 1
+        : Environment.super.getRelayFanout();
   }
 
   @Override

@@ -97,10 +97,11 @@ class QueueLimitsTest {
       NodeApi api = context.cluster.getNode(0).getApi();
       WriteRequest first = context.createWrite(Writer.createPut("rate", 1));
       long revision = context.waitFor(api.write(first)).getRevision();
-      revision = sendWrites(context, (1 << 20) - 100, revision);
+      // The margin covers the empty writes with which a node probes its full window.
+      revision = sendWrites(context, (1 << 20) - 1_000, revision);
       assertThat(context.waitFor(api.write(first)).getOutcome()).isEqualTo(WRITE_OUTCOME_APPLIED);
 
-      sendWrites(context, 200, revision);
+      sendWrites(context, 1_100, revision);
 
       assertThat(context.waitFor(api.write(first)).getOutcome())
           .isEqualTo(WRITE_OUTCOME_HISTORY_EXPIRED);
