@@ -7,14 +7,20 @@ import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.checker.history.HistoryWriter;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
 import dev.factd.protocol.Revisions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A client of one node, which records its requests in the history. Thread-safe. */
 public final class PinnedClient implements AutoCloseable {
   /** Longer than a pause, so that a resumed node answers requests from before and during it. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** The wait lets writes arrive between the answers for different keys. */
+  private static final LookupOptions CONSISTENT_LOOKUP_OPTIONS =
+      LookupOptions.waitFor(Duration.ofMillis(500));
 
   private final int nodeId;
   private final Graph graph;
@@ -41,6 +47,27 @@ public final class PinnedClient implements AutoCloseable {
                 (result, _) ->
                     Clients.toHistoryLookup(result, family, fact, nodeId, startNanos, 0, 0))
             .thenAccept(history::append);
+  }
+
+  /** Looks up all {@code facts} at one revision. A refusal is not recorded. */
+  public void startConsistentLookup(List<Integer> facts) {
+    long startNanos = System.nanoTime();
+    var _ =
+        client
+            .async()
+            .lookupConsistent(
+                facts.stream().map(graph::getFactKey).toList(), CONSISTENT_LOOKUP_OPTIONS)
+            .thenAccept(
+                response -> {
+                  for (int index = 0; index < facts.size(); index++) {
+                    int fact = facts.get(index);
+                    Family family = graph.getFunction(fact).getFamily();
+                    history.append(
+                        Clients.toHistoryLookup(
+                                response.getResults(index), family, fact, nodeId, startNanos, 0, 0)
+                            .withSnapshotRevision(response.getRevision()));
+                  }
+                });
   }
 
   public void startEvidenceRead(int evidence) {

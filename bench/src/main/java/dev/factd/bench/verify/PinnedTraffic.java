@@ -84,6 +84,9 @@ final class PinnedTraffic {
         if (random.nextInt(4) == 0) {
           client.startEvidenceRead(random.nextInt(graph.getRecordCount()));
         }
+        if (random.nextInt(16) == 0) {
+          client.startConsistentLookup(random.ints(8, 0, graph.getFactCount()).boxed().toList());
+        }
       }
       Thread.sleep(READ_INTERVAL_MILLIS);
     }
