@@ -98,7 +98,7 @@ final class EventIndex {
     return switch (event) {
       case Event.Notice notice -> getFactGroup(0, notice.fact());
       case Event.FactEvent other -> getFactGroup(localFactCount, other.fact());
-      case Event.Leadership leadership -> getFactGroup(localFactCount, leadership.fact());
+
       case Event.Write write -> getEvidenceGroup(write.evidence());
       case Event.EvidenceRead read -> getEvidenceGroup(read.evidence());
       case Event.FinalEvidence state -> getEvidenceGroup(state.evidence());

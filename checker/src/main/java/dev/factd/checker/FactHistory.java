@@ -38,7 +38,7 @@ final class FactHistory {
   final NavigableMap<Long, Commit> commits = new TreeMap<>();
 
   Event.@Nullable FinalFact finalState;
-  private final List<Event.Leadership> leaderships = new ArrayList<>();
+
   private @Nullable LowerBounds announcedVersions;
 
   FactHistory(int fact, Run run, Evaluator evaluator, Findings findings) {
@@ -51,8 +51,7 @@ final class FactHistory {
     notices.forEach(notice -> addCommit(notice.version()).notices.add(notice));
     events.forEach(this::addEvent);
     deletions.sort(Comparator.comparingLong(Deletion::revision));
-    findings.operationCount.add(
-        notices.size() + events.size() - leaderships.size() - (finalState == null ? 0L : 1L));
+    findings.operationCount.add(notices.size() + events.size() - (finalState == null ? 0L : 1L));
     for (Commit commit : commits.values()) {
       if (!commit.notices.isEmpty() && commit.hasValue()) {
         commit.evaluation = evaluator.evaluate(fact, commit.getRevision());
@@ -110,16 +109,6 @@ final class FactHistory {
         .orElse(0);
   }
 
-  /** Returns the node that granted {@code lease}, or {@link Event#ANY_NODE} if it is unknown. */
-  int findGrantingNode(Event.Lease lease) {
-    for (Event.Leadership leadership : leaderships) {
-      if (leadership.term() == lease.term()) {
-        return leadership.node();
-      }
-    }
-    return lease.node();
-  }
-
   /** Returns the commit of {@code version} if a notice gave its revision. */
   @Nullable Commit findAnnouncedCommit(long version) {
     Commit commit = commits.get(version);
@@ -161,8 +150,7 @@ final class FactHistory {
       (lookup.status() == Status.REFUSED ? refusedLookups : lookups).add(lookup);
     } else if (event instanceof Event.FinalFact state) {
       finalState = state;
-    } else if (event instanceof Event.Leadership leadership) {
-      leaderships.add(leadership);
+
     } else if (event instanceof Deletion deletion) {
       deletions.add(deletion);
     } else if (event instanceof Attempt attempt) {

@@ -57,7 +57,7 @@ final class QuorumValidator implements Validator {
 
   private void checkAttempt(FactHistory history, Attempt attempt) {
     Faults faults = history.run.faults;
-    int node = history.findGrantingNode(attempt.lease());
+    int node = attempt.lease().node();
     // A lease may reach the worker long after its grant, but the grant follows the writes of
     // the evidence that it carries.
     for (Event.Input input : attempt.inputs()) {

@@ -87,13 +87,12 @@ class QuorumValidatorTest extends HistoryFixture {
   }
 
   @Test
-  void attributesLeaseToLeaderOfItsTerm() throws IOException {
+  void acceptsCommitOnMajoritySide() throws IOException {
     addFault(FaultKind.MINORITY, 2, 90, 500);
-    events.add(new Event.Leadership(QUOTE, 2, 1));
-    events.add(new Event.Leadership(QUOTE, 1, 2));
     addAttempt(QUOTE, 11, 50, 100, 5);
     addNotice(QUOTE, 5, 1, 110);
-    assertBrokenRules(Rule.P5_MINORITY);
+
+    assertLegal();
   }
 
   @Test

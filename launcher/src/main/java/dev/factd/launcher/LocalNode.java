@@ -1,5 +1,6 @@
 package dev.factd.launcher;
 
+import com.google.common.base.Joiner;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
@@ -162,6 +163,11 @@ public final class LocalNode {
   /** Delays all that the node sends to gRPC clients. 0 ends the delay. */
   public void setClientDelayMillis(int delayMillis) throws IOException {
     faultFile.setProperty("client_delay_ms", delayMillis);
+  }
+
+  /** Limits {@link #setDelayMillis} to the messages to these peers. Empty means all. */
+  public void limitDelayTo(Collection<Integer> nodeIds) throws IOException {
+    faultFile.setProperty("delay_to", Joiner.on(',').join(nodeIds));
   }
 
   /** While true, the node forwards no message between two other nodes. */

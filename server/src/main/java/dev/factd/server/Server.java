@@ -192,6 +192,7 @@ final class Server {
               dataDirectory.resolveSibling("faults-" + options.nodeId + ".properties"),
               faults -> {
                 droppedNodeIds = faults.droppedNodeIds();
+                transport.limitDelayTo(faults.delayedNodeIds());
                 transport.injectFaults(faults.droppedNodeIds(), faults.delayNanos());
                 transport.injectRelayFailure(faults.isRelayDisabled());
                 ClientDelay.injectDelay(faults.clientDelayNanos());

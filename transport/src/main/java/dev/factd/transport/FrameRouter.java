@@ -24,6 +24,7 @@ final class FrameRouter implements RouteTable.Links {
       new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
   private volatile Set<Integer> droppedNodeIds = Set.of();
   private volatile long delayNanos;
+  private volatile Set<Integer> delayedNodeIds = Set.of();
   private volatile boolean isRelayDisabled;
 
   FrameRouter(TransportContext transport, PeerTable peers) {
@@ -39,6 +40,10 @@ final class FrameRouter implements RouteTable.Links {
   void injectFaults(Set<Integer> droppedNodeIds, long delayNanos) {
     this.droppedNodeIds = Set.copyOf(droppedNodeIds);
     this.delayNanos = delayNanos;
+  }
+
+  void limitDelayTo(Set<Integer> nodeIds) {
+    delayedNodeIds = Set.copyOf(nodeIds);
   }
 
   void injectRelayFailure(boolean isDisabled) {
@@ -77,7 +82,8 @@ final class FrameRouter implements RouteTable.Links {
   private void sendOnLink(int peerId, Lane lane, Frame frame) {
     Peer peer = peers.getPeer(peerId);
     if (peer != null && !droppedNodeIds.contains(peerId)) {
-      peer.getLink(lane).sendFrame(frame, delayNanos);
+      boolean isDelayed = delayedNodeIds.isEmpty() || delayedNodeIds.contains(peerId);
+      peer.getLink(lane).sendFrame(frame, isDelayed ? delayNanos : 0);
     }
   }
 

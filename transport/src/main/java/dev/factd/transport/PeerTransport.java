@@ -171,6 +171,11 @@ public final class PeerTransport implements Closeable {
     router.injectFaults(droppedNodeIds, delayNanos);
   }
 
+  /** Fault injection: delays only the frames to these nodes, or to all if the set is empty. */
+  public void limitDelayTo(Set<Integer> nodeIds) {
+    router.limitDelayTo(nodeIds);
+  }
+
   /** Fault injection: while {@code isDisabled}, this node forwards no frame of another node. */
   public void injectRelayFailure(boolean isDisabled) {
     router.injectRelayFailure(isDisabled);

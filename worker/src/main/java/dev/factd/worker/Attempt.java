@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What became of one lease. Times are {@link System#nanoTime} values, or 0 for a step that did not
  * occur.
  *
+ * @param nodeId the node that granted the lease
  * @param term with {@code counter}, the fencing token
  * @param outcome the server's answer; UNKNOWN if a result was sent and none came; else UNSPECIFIED
  * @param version the fact's new version if a commit was accepted, otherwise 0
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Attempt(
     String key,
     String function,
+    int nodeId,
     int shard,
     long term,
     long counter,

@@ -100,6 +100,7 @@ final class Task {
     return new Attempt(
         lease.getKey(),
         function,
+        grantingStream.getNode().getId(),
         id.shard(),
         id.term(),
         id.counter(),

@@ -70,14 +70,17 @@ public final class Clients {
   }
 
   public static Event.Notice toHistoryNotice(
-      Notice notice, int fact, int subscriber, long receiveNanos) {
+      Notice notice, Graph graph, int fact, int subscriber, long receiveNanos) {
     return new Event.Notice(
         fact,
         subscriber,
         receiveNanos,
         notice.getVersion(),
         notice.getRevision(),
-        getNoticeKind(notice));
+        getNoticeKind(notice),
+        notice.hasValue()
+            ? graph.getFunction(fact).getFamily().decodeDigest(notice.getValue())
+            : Event.NO_DIGEST);
   }
 
   private static Event.NoticeKind getNoticeKind(Notice notice) {

@@ -86,7 +86,7 @@ final class SubscriberHandler implements RoleHandler {
       long version = notice.getVersion();
       facts[index] = fact;
       versions[index] = version;
-      events.add(Clients.toHistoryNotice(notice, fact, subscriber, receiveNanos));
+      events.add(Clients.toHistoryNotice(notice, context.graph(), fact, subscriber, receiveNanos));
       if (isMeasuring && !notice.getIsWithdrawn()) {
         samples.append(
             new NoticeSample(

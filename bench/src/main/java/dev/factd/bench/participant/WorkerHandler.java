@@ -200,7 +200,7 @@ final class WorkerHandler implements RoleHandler {
             computation.fact,
             new Event.Lease(
                 context.getIndex(),
-                Event.ANY_NODE,
+                attempt.nodeId(),
                 attempt.term(),
                 attempt.counter(),
                 pool.leaseMillis(),

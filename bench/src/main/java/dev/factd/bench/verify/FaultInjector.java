@@ -73,8 +73,10 @@ final class FaultInjector {
                   node,
                   new Slowdown(0, STALLED_SYNC_MILLIS, 1),
                   FaultDuration.of(duration.plusSeconds(1)));
-      case SLOW_NETWORK -> delayMessages(node);
-      case SLOW_ROOT_LEADER -> delayMessages(run.getCluster().findRootLeader().orElse(node));
+      case SLOW_NETWORK -> delayMessages(List.of(node), List.of());
+      case SLOW_RECEIVER -> delayMessages(run.getCluster().getMemberNodes(), List.of(nodeId));
+      case SLOW_ROOT_LEADER ->
+          delayMessages(List.of(run.getCluster().findRootLeader().orElse(node)), List.of());
       case DEPOSED_SHARD_LEADER -> {
         return deposeShardLeader(node);
       }
@@ -179,14 +181,24 @@ final class FaultInjector {
     thread.get();
   }
 
-  private void delayMessages(LocalNode node) throws IOException, InterruptedException {
+  /** An empty {@code receiverIds} stands for all nodes. */
+  private void delayMessages(List<LocalNode> senders, List<Integer> receiverIds)
+      throws IOException, InterruptedException {
     int delayMillis = random.nextInt(5, 300);
-    run.printProgress("%s %d by %d ms", type, node.getId(), delayMillis);
+    run.printProgress(
+        "%s %s by %d ms",
+        type, receiverIds.isEmpty() ? listIds(senders) : receiverIds, delayMillis);
     long startNanos = System.nanoTime();
-    node.setDelayMillis(delayMillis);
+    for (LocalNode sender : senders) {
+      sender.limitDelayTo(receiverIds);
+      sender.setDelayMillis(delayMillis);
+    }
     Thread.sleep(duration);
-    node.setDelayMillis(run.getOptions().peerDelayMillis);
-    recordRejoin(List.of(node), startNanos);
+    for (LocalNode sender : senders) {
+      sender.setDelayMillis(run.getOptions().peerDelayMillis);
+      sender.limitDelayTo(List.of());
+    }
+    recordRejoin(senders, startNanos);
   }
 
   /** After the load has ended, every fact must be repaired. */

@@ -1,5 +1,7 @@
 package dev.factd.bench.verify;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.factd.bench.client.Clients;
 import dev.factd.bench.client.PinnedClient;
 import dev.factd.bench.graph.Family;
@@ -12,6 +14,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.SubscribeRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.concurrent.Future;
  */
 final class PinnedTraffic {
   private static final String SUBSCRIPTION = "verify-reread";
+  private static final String VALUE_SUBSCRIPTION = "verify-values";
 
   /** Not a subscriber of the workload, so the checker requires no notices of it. */
   private static final int SUBSCRIBER = 63;
@@ -49,12 +53,22 @@ final class PinnedTraffic {
     PinnedTraffic traffic = new PinnedTraffic(run);
     try (FactdClient client = FactdClient.connect(Clients.createOptions(run.getEndpoints()))) {
       client.subscribe(SUBSCRIPTION, "");
-      try (NoticeConsumer consumer = client.consume(SUBSCRIPTION, traffic::rereadFacts)) {
+      client.subscribe(
+          SubscribeRequest.newBuilder()
+              .setName(VALUE_SUBSCRIPTION)
+              .setPrefix(VerifyWorkload.COST)
+              .setIncludeValues(true)
+              .build());
+      try (NoticeConsumer consumer = client.consume(SUBSCRIPTION, traffic::rereadFacts);
+          NoticeConsumer valueConsumer =
+              client.consume(VALUE_SUBSCRIPTION, traffic::recordValues)) {
         traffic.runThreads(action);
         // Throws if the consumer has failed.
         consumer.getTermination().getNow(null);
+        valueConsumer.getTermination().getNow(null);
       }
       client.unsubscribe(SUBSCRIPTION);
+      client.unsubscribe(VALUE_SUBSCRIPTION);
     }
     traffic.publishHeldWrites();
   }
@@ -109,6 +123,21 @@ final class PinnedTraffic {
     }
   }
 
+  private void recordValues(NoticeBatch batch) {
+    for (Notice notice : batch.getNoticesList()) {
+      checkState(
+          notice.hasValue() || notice.getIsWithdrawn(), "A notice lacks its value: %s", notice);
+      run.getHistory()
+          .append(
+              Clients.toHistoryNotice(
+                  notice,
+                  graph,
+                  graph.parseId(notice.getKey()),
+                  SUBSCRIBER - 1,
+                  System.nanoTime()));
+    }
+  }
+
   /** Re-reads each deleted fact, and the newest commit, which a replica most likely lacks. */
   private void rereadFacts(NoticeBatch batch) {
     for (int index = 0; index < batch.getNoticesCount(); index++) {
@@ -123,7 +152,8 @@ final class PinnedTraffic {
       return;
     }
     int fact = graph.parseId(notice.getKey());
-    run.getHistory().append(Clients.toHistoryNotice(notice, fact, SUBSCRIBER, System.nanoTime()));
+    run.getHistory()
+        .append(Clients.toHistoryNotice(notice, graph, fact, SUBSCRIBER, System.nanoTime()));
     clients.forEach(client -> client.startLookup(fact));
   }
 

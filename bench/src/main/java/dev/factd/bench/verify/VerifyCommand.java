@@ -134,7 +134,7 @@ public final class VerifyCommand implements Callable<Integer> {
         List.of(
             leaseProbe::sendCommits,
             run -> PinnedTraffic.sendDuring(run, scheduler::injectFaults),
-            run -> new LeadershipRecorder(run).recordLeaderships());
+            LeadershipCheck::pollNodes);
     PrintWriter output = commandLine.getOut();
     Report report;
     try {

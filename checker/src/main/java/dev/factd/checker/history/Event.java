@@ -209,9 +209,6 @@ public sealed interface Event {
       long knownRevision)
       implements FactEvent {}
 
-  /** The leader of the fact's shard in a term. It identifies the node of a lease that has none. */
-  record Leadership(int fact, long term, int node) implements Event {}
-
   /** A durable subscription to all facts, numbered from 0 to 63, and when it was acknowledged. */
   record Subscription(int subscriber, long createdNanos) implements Event {}
 

@@ -56,7 +56,7 @@ final class EventDecoder {
       case Format.EVIDENCE_READ ->
           new Event.EvidenceRead(id, readInt(), readTime(), readEnd(), readLong(), readDigest());
       case Format.SUBSCRIPTION -> new Event.Subscription(id, readTime());
-      case Format.LEADERSHIP -> new Event.Leadership(id, readLong(), readInt());
+
       case Format.FAULT -> new Event.Fault(FAULT_KINDS[readInt()], id, readTime(), readEnd());
       case Format.FINAL_FACT ->
           new Event.FinalFact(id, STATUSES[readInt()], readLong(), readDigest());

@@ -24,7 +24,7 @@ final class Format {
   static final byte FAULT = 7;
   static final byte FINAL_FACT = 8;
   static final byte FINAL_EVIDENCE = 9;
-  static final byte LEADERSHIP = 10;
+
   static final byte LOAD = 11;
   static final byte DELETION = 12;
 

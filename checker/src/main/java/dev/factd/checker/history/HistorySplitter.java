@@ -73,7 +73,7 @@ public final class HistorySplitter {
   private int routeEvent(Event event) {
     return switch (event) {
       case Event.FactEvent factEvent -> getOwner(factEvent.fact());
-      case Event.Leadership leadership -> getOwner(leadership.fact());
+
       case Event.Write write -> {
         writtenRecords.add(write.evidence());
         yield ALL_PARTITIONS;

@@ -82,11 +82,7 @@ public final class HistoryWriter implements AutoCloseable {
         putTag(Format.SUBSCRIPTION, subscription.subscriber());
         putTime(subscription.createdNanos());
       }
-      case Event.Leadership leadership -> {
-        putTag(Format.LEADERSHIP, leadership.fact());
-        putNumber(leadership.term());
-        putNumber(leadership.node());
-      }
+
       case Event.Fault fault -> {
         putTag(Format.FAULT, fault.target());
         putEnum(fault.kind());

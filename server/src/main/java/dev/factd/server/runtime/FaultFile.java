@@ -26,6 +26,7 @@ public final class FaultFile implements Closeable {
   /** The values of the file's properties, which docs/configuration.md lists. */
   public record Faults(
       Set<Integer> droppedNodeIds,
+      Set<Integer> delayedNodeIds,
       long delayNanos,
       long clientDelayNanos,
       long syncDelayNanos,
@@ -74,17 +75,22 @@ public final class FaultFile implements Closeable {
 
   private static Faults parseFaults(Properties properties) {
     return new Faults(
-        Splitter.on(',')
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToStream(properties.getProperty("drop_to", ""))
-            .map(Integer::valueOf)
-            .collect(toUnmodifiableSet()),
+        parseNodeIds(properties, "drop_to"),
+        parseNodeIds(properties, "delay_to"),
         parseDelayNanos(properties, "delay_ms"),
         parseDelayNanos(properties, "client_delay_ms"),
         parseDelayNanos(properties, "sync_delay_ms"),
         Boolean.parseBoolean(properties.getProperty("disk_full", "").trim()),
         Boolean.parseBoolean(properties.getProperty("relay_disabled", "").trim()));
+  }
+
+  private static Set<Integer> parseNodeIds(Properties properties, String name) {
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(properties.getProperty(name, ""))
+        .map(Integer::valueOf)
+        .collect(toUnmodifiableSet());
   }
 
   private static long parseDelayNanos(Properties properties, String name) {

@@ -19,13 +19,14 @@ final class FaultFileTest {
     Path file = directory.resolve("faults");
     Files.writeString(
         file,
-        "drop_to=1, 2\ndelay_ms=1\nclient_delay_ms=2\nsync_delay_ms=3\ndisk_full=true\nrelay_disabled=true\n");
+        "drop_to=1, 2\ndelay_to=3\ndelay_ms=1\nclient_delay_ms=2\nsync_delay_ms=3\ndisk_full=true\nrelay_disabled=true\n");
     BlockingQueue<Faults> injected = new LinkedBlockingQueue<>();
     try (FaultFile _ = new FaultFile(file, injected::add)) {
       assertThat(injected.poll())
-          .isEqualTo(new Faults(Set.of(1, 2), 1_000_000, 2_000_000, 3_000_000, true, true));
+          .isEqualTo(
+              new Faults(Set.of(1, 2), Set.of(3), 1_000_000, 2_000_000, 3_000_000, true, true));
       Files.delete(file);
-      assertThat(injected.take()).isEqualTo(new Faults(Set.of(), 0, 0, 0, false, false));
+      assertThat(injected.take()).isEqualTo(new Faults(Set.of(), Set.of(), 0, 0, 0, false, false));
     }
   }
 }
