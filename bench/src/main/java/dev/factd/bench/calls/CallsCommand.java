@@ -1,5 +1,6 @@
 package dev.factd.bench.calls;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.FormatMethod;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -44,6 +46,12 @@ public final class CallsCommand implements Callable<Integer> {
       description =
           "The facts that depend on one record, for waits and listings. Default: 1000000.")
   private int dependentCount = 1_000_000;
+
+  @Option(
+      names = "--include",
+      paramLabel = "REGEX",
+      description = "Time only the calls whose names contain a match.")
+  private Pattern namePattern = Pattern.compile("");
 
   @Override
   public Integer call() throws Exception {
@@ -92,7 +100,7 @@ public final class CallsCommand implements Callable<Integer> {
   }
 
   private void printRows(List<Call> calls, Floors floors) throws Exception {
-    for (Call call : calls) {
+    for (Call call : Iterables.filter(calls, next -> namePattern.matcher(next.name()).find())) {
       double nanos = Timer.measureMedianNanos(call.action());
       double startNanos = call.name().startsWith("factd ") ? floors.jvmStartNanos() : 0;
       double floorNanos = startNanos + floors.computeNanos(call.work());

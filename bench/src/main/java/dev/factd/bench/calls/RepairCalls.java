@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.bench.calls.Floors.Work;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.InputKey;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timed calls that wait for repairs and list facts, through the SDK, HTTP and the command. Each
@@ -51,6 +53,7 @@ final class RepairCalls implements AutoCloseable {
   private final Worker worker;
   private final HttpClient http = HttpClient.newHttpClient();
   private final JsonMapper mapper = new JsonMapper();
+  private @Nullable NoticeConsumer consumer;
   private long lastValue;
   private long lastRevision;
 
@@ -140,7 +143,6 @@ final class RepairCalls implements AutoCloseable {
         createNoticeCall());
   }
 
-  /** The consumer ends with the client. */
   private Call createNoticeCall() {
     BlockingQueue<Notice> notices = new LinkedBlockingQueue<>();
     client.subscribe(
@@ -149,7 +151,7 @@ final class RepairCalls implements AutoCloseable {
             .setPrefix(FEE_KEY)
             .setIncludeValues(true)
             .build());
-    client.consume("values", batch -> notices.addAll(batch.getNoticesList()));
+    consumer = client.consume("values", batch -> notices.addAll(batch.getNoticesList()));
     return new Call(
         "put, notice with value",
         "1 dependent",
@@ -227,6 +229,9 @@ final class RepairCalls implements AutoCloseable {
 
   @Override
   public void close() {
+    if (consumer != null) {
+      consumer.close();
+    }
     worker.close();
     http.close();
   }

@@ -117,9 +117,14 @@ public final class FactRecord {
     return (bytes[0] & WITHDRAWN_FLAG) != 0;
   }
 
+  /** Whether the fact has a commit that is not withdrawn. */
+  public boolean hasValue() {
+    return isCommitted() && !isWithdrawn();
+  }
+
   /** Whether a commit of {@code value} would change nothing for subscribers. */
   public boolean hasPublishedValue(ByteString value) {
-    return isCommitted() && !isWithdrawn() && getValue().equals(value);
+    return hasValue() && getValue().equals(value);
   }
 
   public boolean hasKey(byte[] key) {

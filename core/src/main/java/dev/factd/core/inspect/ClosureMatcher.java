@@ -37,7 +37,7 @@ final class ClosureMatcher {
    * it is trusted for a fact without a value.
    */
   boolean matchesCandidate(FactRecord record) {
-    return !record.isCommitted() || record.isWithdrawn() || matchesCommit(record);
+    return !record.hasValue() || matchesCommit(record);
   }
 
   private boolean hasMatchingEntry(Closure closure) {

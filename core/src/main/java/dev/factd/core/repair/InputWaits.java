@@ -57,6 +57,9 @@ final class InputWaits {
       String inherited = blocker == null ? null : blocker.getFailure();
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
+      if (blocker != null && inherited != null) {
+        tasks.indexInheritedKeys(task, attempt, blocker.getFailureKeyHashes());
+      }
     }
     if (blocker != null) {
       tasks.setActive(task, !blocker.isBlocked() && task.getFailure() == null);

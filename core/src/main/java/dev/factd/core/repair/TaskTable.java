@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -261,6 +262,7 @@ final class TaskTable implements InputPublisher.Repairs {
       String prefix =
           attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
+      update.addAllFailureKeyHashes(attempt.collectKeyHashes());
     } else if (!task.isActive || (task.history != null && task.history.supersededCount > 1)) {
       update.setStatus(InputStatus.INPUT_STATUS_BLOCKED);
     }
@@ -287,6 +289,17 @@ final class TaskTable implements InputPublisher.Repairs {
     task.attempt = attempt;
     setFailure(task, null);
     return attempt;
+  }
+
+  /**
+   * Makes the task a dependent of the keys that a failed input read, although no closure says so.
+   */
+  void indexInheritedKeys(Task task, Attempt attempt, List<Long> keyHashes) {
+    if (!keyHashes.equals(attempt.inheritedKeyHashes)) {
+      attempt.inheritedKeyHashes = keyHashes;
+      keyHashes.forEach(hash -> closureBuilder.addEntry(hash, 0));
+      index.indexFact(task.hash, null, closureBuilder.takeClosure());
+    }
   }
 
   /** Forgets a failure whose inputs have changed, and ends the task's backoff or wait. */

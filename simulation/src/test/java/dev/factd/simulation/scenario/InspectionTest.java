@@ -110,6 +110,20 @@ class InspectionTest {
   }
 
   @SeededTest
+  void waitCoversFactsThatHaveOnlyEverFailedThroughAnInput(long seed) {
+    try (TestCluster context = createGraph(seed)) {
+      assertOutcome(context, Writer.createPut("rate", INVALID_RATE), 3, FACT_STATUS_FAILED);
+      context.defineFact(
+          "basket", TestCluster.createProgram(Integer.MAX_VALUE, 400, Key.ofFact("quote")));
+      context.waitForStatus("basket", FACT_STATUS_FAILED);
+      assertThat(listDependents(context, KeyKind.KEY_KIND_EVIDENCE, "rate")).contains("basket");
+
+      assertOutcome(context, Writer.createPut("rate", 2), 0, FACT_STATUS_VALID);
+      assertThat(context.lookupFact(0, "basket").getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @SeededTest
   void waitIgnoresTheStaleFactsOfALaterWrite(long seed) {
     try (TestCluster context = createGraph(seed)) {
       long earlier = context.putEvidence("vat", 2).getRevision();

@@ -142,6 +142,7 @@ public final class InputSubscriber {
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
     input.status = update.getStatus();
     input.failure = update.getFailureMessage();
+    input.failureKeyHashes = update.getFailureKeyHashesList();
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
       byte[] encoding = update.getRecord().toByteArray();

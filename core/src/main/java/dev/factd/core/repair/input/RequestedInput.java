@@ -4,6 +4,7 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.SegmentCursor;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class RequestedInput {
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   String failure = "";
+  List<Long> failureKeyHashes = List.of();
 
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
@@ -50,6 +52,10 @@ public final class RequestedInput {
 
   public @Nullable String getFailure() {
     return status == InputStatus.INPUT_STATUS_FAILED ? failure : null;
+  }
+
+  public List<Long> getFailureKeyHashes() {
+    return failureKeyHashes;
   }
 
   /** Whether a commit has arrived, which ends the request. */

@@ -1,0 +1,28 @@
+# Delivery to many or stalled consumers
+
+## Many subscriptions
+
+With 1,000 consumed subscriptions, a storm of 250,000 facts stalled the cluster. Reading the code showed four costs that grew
+with the number of subscriptions. They were fixed together, so the gain of each was not measured alone.
+
+| Cost | Change |
+| --- | --- |
+| Each subscription decoded its own copy of every batch. | Subscriptions share a cache of 2 MiB of batches. |
+| Each could have 4 MiB unacknowledged in each shard. | They share 32 MiB, and a batch ends at 32 KiB. |
+| Each log entry and each acknowledgement sent everything to every subscription, in one task. | Subscriptions are served round-robin: 8 sends in a task and 64 in 10 ms. A send merges the batches that have accumulated. |
+| Each cursor searched all subscriptions for the slowest, on every replica. | Subscriptions are sorted by cursor. |
+
+Afterwards, on three nodes with 2 GiB heaps and a machine that other processes kept very busy, the storm took 4.5 to 6.0 s without
+subscriptions, 7.9 s with 100 and 5.4 s with 1,000, in one run each and with no election. The last of the 250 million notices
+was acknowledged about 19 s after the storm.
+
+## Stalled consumers
+
+| Option | Verdict |
+| --- | --- |
+| The SDK closes its streams when a handler runs too long | It covers one SDK, and neither a paused process nor a forgotten manual acknowledgement. |
+| The server ends the stream | The consumer reconnects and gets its shards back. A lone, slow consumer would only be disturbed. |
+| The leader skips a consumer that has acknowledged nothing for 30 s, until it acknowledges again | Chosen. |
+
+The state is kept for each shard, so it also covers a consumer that neglects only one. A late acknowledgement still counts,
+and a wrong suspicion costs only repeated notices.
