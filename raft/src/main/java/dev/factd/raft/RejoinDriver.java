@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Connects {@link Rejoin} to SOFAJRaft and the network. Runs on the group thread. */
 final class RejoinDriver implements Rejoin.Host {
   private static final Logger LOG = LoggerFactory.getLogger(RejoinDriver.class);
+  private static final int LOG_INTERVAL_TICKS = 5_000 / ElectionTrigger.TICK_MILLIS;
 
   private final NodeContext context;
   private final GroupDefinition definition;
@@ -34,6 +35,8 @@ final class RejoinDriver implements Rejoin.Host {
 
   private @Nullable Rejoin rejoin;
   private @Nullable LogPosition catchUpTarget;
+  private long tickCount;
+  private String loggedDescription = "";
   private volatile boolean mayCampaign;
   private volatile String description = "loading the snapshot";
 
@@ -94,6 +97,13 @@ final class RejoinDriver implements Rejoin.Host {
   void onTick() {
     getRejoin().onTick();
     publishState();
+    if (!mayCampaign) {
+      node.stopElectionTimer();
+      if (++tickCount % LOG_INTERVAL_TICKS == 0 && !description.equals(loggedDescription)) {
+        loggedDescription = description;
+        LOG.warn("Group {} is recovering: {}", definition.groupId(), description);
+      }
+    }
   }
 
   boolean admitLeader(int leaderId, long term, long commitIndex) {

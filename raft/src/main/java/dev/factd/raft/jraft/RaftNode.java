@@ -24,6 +24,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.Message;
@@ -48,6 +49,7 @@ public final class RaftNode extends NodeImpl {
   private static final VarHandle FSM_CALLER = findField(NodeImpl.class, "fsmCaller");
   private static final VarHandle REPLICATORS = findField(NodeImpl.class, "replicatorGroup");
   private static final VarHandle READ_SERVICE = findField(NodeImpl.class, "readOnlyService");
+  private static final VarHandle ELECTION_TIMER = findField(NodeImpl.class, "electionTimer");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
   private static final Method INCREASE_TERM_TO =
@@ -223,6 +225,11 @@ public final class RaftNode extends NodeImpl {
   public void campaignAfterTerm(long term) {
     adoptTerm(term + 1);
     invokeMethod(this, TRY_ELECT_SELF);
+  }
+
+  /** Keeps a lone voter from campaigning until the next change of its term or role. */
+  public void stopElectionTimer() {
+    ((RepeatedTimer) ELECTION_TIMER.get(this)).stop();
   }
 
   /** Makes a follower treat its leader as failed, so that it grants pre-votes. */

@@ -130,7 +130,7 @@ class MembershipTest {
   private static void assertHasLeft(LocalNode node) {
     await().atMost(TIMEOUT).until(() -> !node.isAlive());
     assertThat(node.getProcess().getExitCode()).as(node.getProcess().readLogTail()).isZero();
-    assertThat(node.getDataDirectory().resolve("groups")).isEmptyDirectory();
+    assertThat(node.getDataDirectory().resolve("groups").toFile().list()).isNullOrEmpty();
   }
 
   private static List<Integer> listNodeIds(Topology topology) {
