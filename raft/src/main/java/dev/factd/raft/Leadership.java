@@ -70,12 +70,11 @@ final class Leadership {
       queuedPayloads = new ArrayList<>();
     }
     if (!payloads.isEmpty()) {
-      node.appendAll(term, payloads);
       long byteCount = payloads.stream().mapToLong(payload -> payload.length).sum();
       if (byteCount >= ConsensusGroup.LEARNER_BATCH_BYTES) {
         lastLargeEntryIndex = node.getLogManager().getLastLogIndex() + payloads.size();
       }
-      GroupPool.runWithSubmittedTasks(() -> node.appendAll(term, payloads));
+      node.appendAll(term, payloads);
       learners.onAppended(byteCount);
     }
   }
