@@ -8,6 +8,7 @@ import dev.factd.cli.backup.BackupCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.cluster.NodeCommand;
+import dev.factd.cli.cluster.SplitCommand;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.demo.DemoCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      SplitCommand.class,
       ServerCommand.class,
       CredentialsCommand.class,
       StatusCommand.class,

@@ -322,6 +322,11 @@ public final class AsyncFactdClient {
     return changeMembership(ChangeMembershipRequest.newBuilder().setRemove(nodeId));
   }
 
+  /** Starts to split shards until there are at least {@code shardCount}. Shards never merge. */
+  public CompletableFuture<Topology> splitShards(int shardCount) {
+    return changeMembership(ChangeMembershipRequest.newBuilder().setShardCount(shardCount));
+  }
+
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
   public CompletableFuture<Topology> replaceNode(int oldNodeId, NodeInfo newNode) {
     return changeMembership(

@@ -227,6 +227,11 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.removeNode(nodeId));
   }
 
+  /** Starts to split shards until there are at least {@code shardCount}. Shards never merge. */
+  public Topology splitShards(int shardCount) {
+    return cluster.await(() -> asyncClient.splitShards(shardCount));
+  }
+
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
   public Topology replaceNode(int oldNodeId, NodeInfo newNode) {
     return cluster.await(() -> asyncClient.replaceNode(oldNodeId, newNode));

@@ -1,12 +1,10 @@
 package dev.factd.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.primitives.Longs;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.client.internal.NodeSelector;
 import dev.factd.protocol.LookupResult;
-import dev.factd.protocol.Slots;
+import dev.factd.protocol.ShardMap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -106,9 +104,10 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
     if (selector.hasEveryShard(rankedNodes.get(0))) {
       return super.createRouter(rankedNodes);
     }
-    NodeConnection[] nodesByShard = new NodeConnection[cluster.getTopology().getShardsCount()];
+    ShardMap shardMap = ShardMap.of(cluster.getTopology());
+    NodeConnection[] nodesByShard = new NodeConnection[shardMap.shardCount()];
     return lookup -> {
-      int shard = Slots.getShard(lookup.key.getBytes(UTF_8), nodesByShard.length);
+      int shard = shardMap.getShard(lookup.key);
       if (nodesByShard[shard] == null) {
         nodesByShard[shard] = selector.chooseReplica(rankedNodes, shard);
       }

@@ -23,4 +23,9 @@ public interface ConsensusFactory {
 
   /** Deletes, without blocking, any files of a replica that this run of the node has not opened. */
   void deleteGroup(int groupId);
+
+  /**
+   * Declares that a group was created during this run of the node, so no recovery flag concerns it.
+   */
+  default void markNewGroup(int groupId) {}
 }

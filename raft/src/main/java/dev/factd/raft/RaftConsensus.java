@@ -48,7 +48,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   private volatile Set<Integer> ignoredNodeIds = Set.of();
 
   // Guarded by this.
-  private final Set<Integer> deletedGroupIds = new HashSet<>();
+  private final Set<Integer> newGroupIds = new HashSet<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
 
@@ -106,7 +106,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
           "cannot open group " + groupId + (isClosed ? " after close" : " twice"));
     }
     // The operator's overrides concern the files at the start, not a replica that moves here later.
-    boolean isNewReplica = previous != null || deletedGroupIds.contains(groupId);
+    boolean isNewReplica = previous != null || newGroupIds.contains(groupId);
     RaftGroup group =
         new RaftGroup(
             isNewReplica ? context.withoutOverride() : context,
@@ -121,8 +121,13 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     if (groups.containsKey(groupId)) {
       throw new IllegalStateException("cannot delete group " + groupId + ", which was opened");
     }
-    deletedGroupIds.add(groupId);
+    newGroupIds.add(groupId);
     deletion = deletion.thenRunAsync(() -> deleteFiles(groupId), backgroundThreads);
+  }
+
+  @Override
+  public synchronized void markNewGroup(int groupId) {
+    newGroupIds.add(groupId);
   }
 
   private void deleteFiles(int groupId) {

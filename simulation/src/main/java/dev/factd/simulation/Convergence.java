@@ -146,6 +146,13 @@ final class Convergence {
     if (!Set.copyOf(nodeIds).equals(Set.copyOf(cluster.getMemberIds()))) {
       errors.add("the nodes are " + nodeIds + ", expected " + cluster.getMemberIds());
     }
+    if (topology.getShardsCount() < topology.getTargetShardCount()) {
+      errors.add(
+          "there are "
+              + topology.getShardsCount()
+              + " shards, expected "
+              + topology.getTargetShardCount());
+    }
     for (int groupId = 0; groupId <= topology.getShardsCount(); groupId++) {
       List<Integer> expected =
           groupId == 0

@@ -85,6 +85,9 @@ public final class Simulation {
     faults.start();
     Operator operator = new Operator(cluster, transport);
     operator.start();
+    if (seed % 4 == 0) {
+      operator.startSplits();
+    }
     long endNanos = scheduler.getTimeNanos() + scheduler.drawLogUniform(SECOND, 6 * SECOND);
     TolerableFaults tolerableFaults = new TolerableFaults(cluster, workload);
     tolerableFaults.injectWhile(() -> scheduler.getTimeNanos() < endNanos);

@@ -190,6 +190,9 @@ public final class NodeCommand {
 
   private static String describeProgress(Topology topology, List<Integer> unreadyIds) {
     List<String> moves = new ArrayList<>();
+    if (topology.getShardsCount() < topology.getTargetShardCount()) {
+      moves.add(topology.getShardsCount() + " of " + topology.getTargetShardCount() + " shards");
+    }
     for (int shard = 0; shard < topology.getShardsCount(); shard++) {
       ShardInfo info = topology.getShards(shard);
       if (info.getTargetReplicasCount() > 0) {

@@ -19,4 +19,9 @@ public record MemoryUsage(Kind kind, String limitName, long usedBytes, long limi
         (kind == Kind.OFF_HEAP ? 0 : addedHeapBytes) + (kind == Kind.HEAP ? 0 : addedOffHeapBytes);
     return (double) (usedBytes + addedBytes) / limitBytes;
   }
+
+  /** The length of a value varies a little from update to update, which is no growth. */
+  public static boolean isGrowth(int previousBytes, int nextBytes) {
+    return nextBytes > previousBytes + Math.max(64, previousBytes / 8);
+  }
 }

@@ -2,8 +2,10 @@ package dev.factd.core.backup;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ShardBackup;
+import dev.factd.core.fact.SplitState;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.RootSnapshotHeader;
-import dev.factd.protocol.Slots;
+import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Locale;
@@ -13,6 +15,7 @@ import java.util.TreeSet;
 /** Checks the shards of a backup against its root capture, one at a time. One thread uses it. */
 public final class BackupAnalyzer {
   private final RootSnapshotHeader root;
+  private final ShardMap shardMap;
   private final InputGraph inputs = new InputGraph();
   private final Set<String> subscriptionNames = new TreeSet<>();
   private long factCount;
@@ -20,10 +23,26 @@ public final class BackupAnalyzer {
 
   public BackupAnalyzer(RootSnapshotHeader root) {
     this.root = root;
+    this.shardMap = Layouts.getShardMap(root.getLayout());
     this.highestVersion = root.getRevision();
   }
 
+  public int getShardCount() {
+    return shardMap.shardCount();
+  }
+
+  /** Throws if a split has added a shard since {@code capturedCount} shards were captured. */
+  public void checkShardCount(int capturedCount) throws InconsistentBackupException {
+    if (capturedCount < getShardCount()) {
+      throw new InconsistentBackupException(capturedCount, "was added during the backup");
+    }
+  }
+
   public void addShard(int shard, ShardBackup backup) throws InconsistentBackupException {
+    SplitState split = backup.getSplitState();
+    if (split.isHandingOff() || split.map().shardCount() > getShardCount()) {
+      throw new InconsistentBackupException(shard, "is splitting");
+    }
     if (backup.getSweptRevision() < root.getDroppedThrough()) {
       throw new InconsistentBackupException(
           shard,
@@ -59,8 +78,7 @@ public final class BackupAnalyzer {
 
   private void checkFact(int shard, ShardBackup backup, FactRecord record)
       throws InconsistentBackupException {
-    int expectedShard =
-        Slots.getShard(record.getKey().toByteArray(), root.getLayout().getShardsCount());
+    int expectedShard = shardMap.getShard(record.getKey().toByteArray());
     if (expectedShard != shard) {
       throw new InconsistentBackupException(
           shard,

@@ -2,7 +2,7 @@ package dev.factd.core.fact;
 
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
-import dev.factd.protocol.Slots;
+import dev.factd.protocol.ShardMap;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -23,7 +23,7 @@ public final class CurrentCopyReader {
   private static final int MAX_PREFETCHED_ENTRY_COUNT = 8;
 
   private final EvidenceTable evidence;
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final IntFunction<@Nullable FactStore> storeFinder;
   private final List<String> keys;
   private final ReadBatch batch;
@@ -41,11 +41,11 @@ public final class CurrentCopyReader {
   /** {@code storeFinder} returns the local store of a shard, or null. */
   public CurrentCopyReader(
       EvidenceTable evidence,
-      int shardCount,
+      ShardMap shardMap,
       IntFunction<@Nullable FactStore> storeFinder,
       List<String> keys) {
     this.evidence = evidence;
-    this.shardCount = shardCount;
+    this.shardMap = shardMap;
     this.storeFinder = storeFinder;
     this.keys = keys;
     int chunkSize = Math.min(keys.size(), ReadBatch.CAPACITY);
@@ -73,7 +73,7 @@ public final class CurrentCopyReader {
       byte[] key = keys.get(start + index).getBytes(StandardCharsets.UTF_8);
       encodedKeys[index] = key;
       hashes[index] = KeyHash.of(KeyHash.FACT, key);
-      shards[index] = Slots.getShard(key, shardCount);
+      shards[index] = shardMap.getShard(key);
       stores[index] = storeFinder.apply(shards[index]);
       batch.add(stores[index], hashes[index]);
     }
@@ -88,7 +88,7 @@ public final class CurrentCopyReader {
       FactRecord record = null;
       if (store != null) {
         sweptRevisions[index] = store.getSweptRevision();
-        record = store.find(hashes[index], encodedKeys[index]);
+        record = store.findCopy(hashes[index], encodedKeys[index]);
       }
       records[index] = record;
       if (record != null) {

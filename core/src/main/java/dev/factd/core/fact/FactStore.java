@@ -68,7 +68,26 @@ public final class FactStore {
     return facts.getMemoryBytes() + segments.table.getMemoryBytes();
   }
 
+  public SplitState getSplitState() {
+    return outbox.getSplitState();
+  }
+
+  /**
+   * Returns null for a fact that the shard is handing off, so that its leader never changes one.
+   */
   public @Nullable FactRecord get(long hash) {
+    FactRecord record = getCopy(hash);
+    SplitState split = getSplitState();
+    return record != null && split.isHandingOff() && !split.ownsKey(record.getKey().toByteArray())
+        ? null
+        : record;
+  }
+
+  /**
+   * Also returns a fact that the shard is handing off. Like any copy, it is the newest if it is
+   * current.
+   */
+  public @Nullable FactRecord getCopy(long hash) {
     byte[] bytes = facts.get(hash);
     return bytes == null ? null : new FactRecord(hash, bytes, dictionary);
   }
@@ -85,8 +104,13 @@ public final class FactStore {
    */
   public @Nullable FactRecord findCurrent(long hash, byte[] key) {
     long swept = sweptRevision;
-    FactRecord record = find(hash, key);
+    FactRecord record = findCopy(hash, key);
     return record != null && isCurrentCopy(record, swept) ? record : null;
+  }
+
+  @Nullable FactRecord findCopy(long hash, byte[] key) {
+    FactRecord record = getCopy(hash);
+    return record != null && record.hasKey(key) ? record : null;
   }
 
   /** {@code swept} is the swept revision from before {@code record} was read. */
@@ -120,8 +144,13 @@ public final class FactStore {
     return !record.getListedClosure().hasChangedEntry(suspectHash, evidence) && isCurrent(record);
   }
 
+  /** Returns the number of applied entries of the present Raft term. */
+  public long getLastOrdinal(long term) {
+    return term == entryTerm ? entryOrdinal : 0;
+  }
+
   void advanceOrdinal(long term, long ordinal) {
-    long expected = term == entryTerm ? entryOrdinal + 1 : 1;
+    long expected = getLastOrdinal(term) + 1;
     checkState(
         ordinal == expected, "expected entry %s of term %s, got entry %s", expected, term, ordinal);
     entryTerm = term;
@@ -145,7 +174,7 @@ public final class FactStore {
   }
 
   private void releaseSegments(long hash) {
-    FactRecord previous = segments.hasReferences() ? get(hash) : null;
+    FactRecord previous = segments.hasReferences() ? getCopy(hash) : null;
     if (previous != null) {
       segments.addReferences(previous.getListedClosure(), -1);
     }

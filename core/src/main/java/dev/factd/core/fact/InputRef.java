@@ -3,6 +3,7 @@ package dev.factd.core.fact;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.InputKey;
+import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.Slots;
 import dev.factd.protocol.VersionedKey;
 import it.unimi.dsi.fastutil.Hash;
@@ -32,7 +33,7 @@ public final class InputRef {
   private final long hash;
   private final long version;
   private final boolean isAbsent;
-  private int shard = -1;
+  private int slot = -1;
 
   InputRef(byte[] key, long hash, long version, boolean isAbsent) {
     this.key = key;
@@ -71,12 +72,12 @@ public final class InputRef {
     return hash;
   }
 
-  /** Returns the shard of a fact. A cluster's {@code shardCount} never changes. */
-  public int getShard(int shardCount) {
-    if (shard < 0) {
-      shard = Slots.getShard(key, shardCount);
+  /** Returns the shard of a fact. */
+  public int getShard(ShardMap map) {
+    if (slot < 0) {
+      slot = Slots.getSlot(key, 0, key.length);
     }
-    return shard;
+    return map.getSlotShard(slot);
   }
 
   public int getKind() {

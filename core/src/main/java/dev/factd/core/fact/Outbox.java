@@ -4,9 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +38,9 @@ public final class Outbox {
   // In a snapshot, this bit of a cursor marks a subscription that includes values.
   private static final long VALUES_FLAG = Long.MIN_VALUE;
 
+  // In a snapshot, this bit of the last version says that a split state follows.
+  private static final long SPLIT_FLAG = Long.MIN_VALUE;
+
   private final NoticeLog log;
   private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
   private final SortedSet<Subscription> subscriptionsByCursor =
@@ -45,6 +52,8 @@ public final class Outbox {
   private final SubscriptionChanges changes = new SubscriptionChanges();
   private boolean isRestored;
   private long lastVersion;
+  // Any thread may read it.
+  private volatile SplitState splitState = SplitState.NONE;
 
   Outbox(NoticeLog log) {
     this.log = log;
@@ -101,8 +110,75 @@ public final class Outbox {
     return valuePrefixes;
   }
 
-  /** Returns the first batch that has a notice after {@code version}. */
+  SplitState getSplitState() {
+    return splitState;
+  }
+
+  /**
+   * If so, the leader logs no cursor, so that a child shard can copy the unacknowledged notices.
+   */
+  public boolean areCursorsFrozen() {
+    return splitState.isHandingOff();
+  }
+
+  /**
+   * Returns the first batch that ends after {@code version}, without the notices that a child shard
+   * has taken over.
+   */
   public @Nullable NoticeBatch readBatchAfter(long version) {
+    NoticeBatch batch = readStoredBatchAfter(version);
+    return batch == null || batch.getLastVersion() > splitState.lastVersion()
+        ? batch
+        : selectNotices(batch, splitState.map(), splitState.shard());
+  }
+
+  static NoticeBatch selectNotices(NoticeBatch batch, ShardMap map, int shard) {
+    return batch.toBuilder()
+        .setShard(shard)
+        .clearNotices()
+        .addAllNotices(
+            batch.getNoticesList().stream()
+                .filter(notice -> map.getShard(notice.getKey()) == shard)
+                .toList())
+        .build();
+  }
+
+  /** A child's versions continue after those of its parent. */
+  void setSplitState(SplitState state) {
+    splitState = state;
+    if (state.lastVersion() > lastVersion) {
+      appendNotices(
+          state.lastVersion(),
+          NoticeBatch.newBuilder()
+              .setShard(state.shard())
+              .setLastVersion(state.lastVersion())
+              .build()
+              .toByteArray());
+      trimLog();
+    }
+  }
+
+  byte[] encodeSubscriptions() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      writeSubscriptions(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  void replaceSubscriptions(byte[] encoding) {
+    List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
+    try {
+      readSubscriptions(new DataInputStream(new ByteArrayInputStream(encoding)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    trimLog();
+  }
+
+  @Nullable NoticeBatch readStoredBatchAfter(long version) {
     byte[] chunk = log.readChunkAfter(version);
     try {
       return chunk == null ? null : NoticeBatch.parseFrom(chunk);
@@ -197,6 +273,7 @@ public final class Outbox {
     Outbox copy = new Outbox(otherLog);
     copy.unsynchronizedNames.addAll(unsynchronizedNames);
     copy.isRestored = isRestored;
+    copy.splitState = splitState;
     copy.changes.copyFrom(changes);
     copy.subscriptions.putAll(subscriptions);
     copy.lastVersion = lastVersion;
@@ -205,7 +282,17 @@ public final class Outbox {
 
   /** Omits chunks trimmed since the capture: the log entries that trimmed them are committed. */
   void writeTo(DataOutputStream output) throws IOException {
-    output.writeLong(lastVersion);
+    output.writeLong(splitState.equals(SplitState.NONE) ? lastVersion : lastVersion | SPLIT_FLAG);
+    if (!splitState.equals(SplitState.NONE)) {
+      byte[] encoding = splitState.encode();
+      output.writeInt(encoding.length);
+      output.write(encoding);
+    }
+    writeSubscriptions(output);
+    writeNotices(output);
+  }
+
+  private void writeSubscriptions(DataOutputStream output) throws IOException {
     output.writeInt(subscriptions.size());
     for (Subscription subscription : subscriptions.values()) {
       output.writeUTF(subscription.name());
@@ -218,18 +305,32 @@ public final class Outbox {
     for (String name : unsynchronizedNames) {
       output.writeUTF(name);
     }
-    NoticeBatch batch = readBatchAfter(0);
+  }
+
+  private void writeNotices(DataOutputStream output) throws IOException {
+    NoticeBatch batch = readStoredBatchAfter(0);
     while (batch != null && batch.getLastVersion() <= lastVersion) {
       output.writeLong(batch.getLastVersion());
       output.writeInt(batch.getSerializedSize());
       output.write(batch.toByteArray());
-      batch = readBatchAfter(batch.getLastVersion());
+      batch = readStoredBatchAfter(batch.getLastVersion());
     }
     output.writeLong(0);
   }
 
   void readFrom(DataInputStream input) throws IOException {
-    lastVersion = input.readLong();
+    long header = input.readLong();
+    lastVersion = header & ~SPLIT_FLAG;
+    if ((header & SPLIT_FLAG) != 0) {
+      splitState = SplitState.decode(input.readNBytes(input.readInt()));
+    }
+    readSubscriptions(input);
+    for (long version = input.readLong(); version != 0; version = input.readLong()) {
+      log.appendChunk(version, input.readNBytes(input.readInt()));
+    }
+  }
+
+  private void readSubscriptions(DataInputStream input) throws IOException {
     for (int count = input.readInt(); count > 0; count--) {
       String name = input.readUTF();
       String prefix = input.readUTF();
@@ -241,9 +342,6 @@ public final class Outbox {
     isRestored = input.readBoolean();
     for (int count = input.readInt(); count > 0; count--) {
       unsynchronizedNames.add(input.readUTF());
-    }
-    for (long version = input.readLong(); version != 0; version = input.readLong()) {
-      log.appendChunk(version, input.readNBytes(input.readInt()));
     }
   }
 }

@@ -24,6 +24,10 @@ public final class ShardBackup {
     return store.getSweptRevision();
   }
 
+  public SplitState getSplitState() {
+    return store.getSplitState();
+  }
+
   public long getLastVersion() {
     return store.getOutbox().getLastVersion();
   }

@@ -26,6 +26,9 @@ public final class ShardEntry {
   private static final int ADD_WORD = 10;
   private static final int SUBSCRIBE_WITH_VALUES = 20;
 
+  private static final int SET_SPLIT_STATE = 30;
+  private static final int REPLACE_SUBSCRIPTIONS = 31;
+
   private final ByteWriter writer = new ByteWriter();
 
   public void begin(long term, long ordinal) {
@@ -86,6 +89,22 @@ public final class ShardEntry {
     writer.writeVarint(SWEEP).writeVarint(revision);
   }
 
+  public void setSplitState(SplitState state) {
+    writer.writeVarint(SET_SPLIT_STATE).writeBytes(state.encode());
+  }
+
+  /**
+   * Copies the subscriptions of {@code source}, with their cursors and their history of changes.
+   */
+  void replaceSubscriptions(Outbox source) {
+    writer.writeVarint(REPLACE_SUBSCRIPTIONS).writeBytes(source.encodeSubscriptions());
+  }
+
+  /** Appends what {@link #takeBytes} returned for another instance that had no {@link #begin}. */
+  public void addOperations(byte[] operations) {
+    writer.writeRaw(operations, 0, operations.length);
+  }
+
   private ByteWriter writeName(int operation, String name) {
     return writer.writeVarint(operation).writeBytes(ByteString.copyFromUtf8(name));
   }
@@ -124,6 +143,8 @@ public final class ShardEntry {
         case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
         case SWEEP -> store.recordSweep(reader.readVarint());
+        case SET_SPLIT_STATE -> outbox.setSplitState(SplitState.decode(reader.readBytes()));
+        case REPLACE_SUBSCRIPTIONS -> outbox.replaceSubscriptions(reader.readBytes());
         default -> throw new IllegalStateException("unknown shard log operation " + operation);
       }
     }

@@ -85,6 +85,7 @@ public final class LeaderLog {
     this.term = term;
     this.loop = loop;
     this.store = store;
+    this.ordinal = store.getLastOrdinal(term);
     this.appender = appender;
     this.listener = listener;
     this.notices = new NoticeBatcher(shard, store.getOutbox());
@@ -245,7 +246,8 @@ public final class LeaderLog {
     }
   }
 
-  private void flushEntry() {
+  /** Appends the open entry now. */
+  public void flushEntry() {
     if (entry.getLength() == 0) {
       return;
     }

@@ -170,7 +170,7 @@ final class LocalLookups {
   }
 
   private void readCopies(List<String> keys, CurrentCopyReader.Visitor visitor) {
-    new CurrentCopyReader(host.evidence(), host.shardCount().getAsInt(), host.storeFinder(), keys)
+    new CurrentCopyReader(host.evidence(), host.shardMap().get(), host.storeFinder(), keys)
         .readCopies(visitor);
   }
 

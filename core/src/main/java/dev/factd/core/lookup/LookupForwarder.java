@@ -6,6 +6,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.wire.ShardReply;
+import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -24,6 +25,7 @@ final class LookupForwarder {
   private final Int2ObjectMap<ShardForwarder> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final CoalescedTask tickTask;
   private final ScanPacer scanPacer;
+  private int shardCount;
 
   LookupForwarder(long forwarderId, LookupHost host, EventLoop loop, LookupCounters counters) {
     this.forwarderId = forwarderId;
@@ -53,6 +55,14 @@ final class LookupForwarder {
 
   private void tick() {
     long now = loop.getNanoTime();
+    ShardMap map = host.shardMap().get();
+    if (map.shardCount() != shardCount) {
+      shardCount = map.shardCount();
+      for (ShardForwarder shard : List.copyOf(shards.values())) {
+        shard.moveLookups(
+            map, (newShard, key, call, index) -> forwardKey(newShard, key, call, index, now));
+      }
+    }
     List<ShardForwarder> active = shards.values().stream().filter(ShardForwarder::hasKeys).toList();
     int lookupCount = active.stream().mapToInt(ShardForwarder::getLookupCount).sum();
     if (scanPacer.tryStartScan(lookupCount, now)) {

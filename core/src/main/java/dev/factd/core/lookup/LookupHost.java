@@ -5,9 +5,10 @@ import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ShardMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,6 @@ public record LookupHost(
     EvidenceTable evidence,
     Barrier barrier,
     LeaderDirectory directory,
-    IntSupplier shardCount,
+    Supplier<ShardMap> shardMap,
     IntFunction<@Nullable FactStore> storeFinder,
     BiConsumer<Integer, PeerMessage> leaderSender) {}

@@ -1,5 +1,6 @@
 package dev.factd.core.lookup;
 
+import com.google.common.collect.Iterables;
 import dev.factd.core.admission.DelayLimit;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
@@ -13,10 +14,12 @@ import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -38,6 +41,11 @@ final class ShardForwarder {
 
   /** {@code firstSequence} is the first request whose result may answer the lookup. */
   private record Lookup(LookupCall call, int index, long firstSequence, boolean hasWaited) {}
+
+  /** Takes over the lookups of keys that a split has moved. */
+  interface LookupMover {
+    void moveLookup(int shard, String key, LookupCall call, int index);
+  }
 
   /** A key with unanswered lookups, or with a waiter that the leader has yet to remove. */
   private static final class Key {
@@ -259,6 +267,21 @@ final class ShardForwarder {
       unsentKeys.removeIf(
           key -> key.immediate.isEmpty() && key.waiting.isEmpty() && keys.remove(key.text, key));
     }
+    sendResults();
+  }
+
+  void moveLookups(ShardMap map, LookupMover mover) {
+    for (Key key : List.copyOf(keys.values())) {
+      int newShard = map.getShard(key.text);
+      if (newShard != shard) {
+        keys.remove(key.text);
+        for (Lookup lookup : Iterables.concat(key.immediate, key.waiting)) {
+          finishLookup(lookup);
+          mover.moveLookup(newShard, key.text, lookup.call, lookup.index);
+        }
+      }
+    }
+    unsentKeys.removeIf(key -> !keys.containsKey(key.text));
     sendResults();
   }
 

@@ -3,15 +3,12 @@ package dev.factd.core.node;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.Maps;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
-import dev.factd.protocol.Slots;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +20,8 @@ import java.util.stream.IntStream;
 
 /** Runs the steps of client requests that need a barrier. Thread-safe. */
 final class ClusterCalls {
+  private static final String PARTIAL_CHANGE_SUFFIX = "; some shards may have applied the change";
+
   private final Member member;
 
   ClusterCalls(Member member) {
@@ -46,9 +45,32 @@ final class ClusterCalls {
     return future;
   }
 
-  /** Calls shard leaders after a barrier, so the layout is current and a minority refuses. */
+  /**
+   * Runs {@code caller} on the node loop after a barrier, so the layout is current and a minority
+   * refuses. See {@link #retryAfterSplit}.
+   */
   <T> CompletableFuture<T> callAfterBarrier(Supplier<CompletableFuture<T>> caller) {
-    return readAfterBarrier(() -> caller).thenCompose(Supplier::get);
+    return startAfterBarrier(() -> retryAfterSplit(caller));
+  }
+
+  private <T> CompletableFuture<T> startAfterBarrier(Supplier<CompletableFuture<T>> caller) {
+    return readAfterBarrier(() -> caller).thenComposeAsync(Supplier::get, member.loop);
+  }
+
+  /** Repeats the idempotent {@code caller} if it fails after a split. Call it on the node loop. */
+  <T> CompletableFuture<T> retryAfterSplit(Supplier<CompletableFuture<T>> caller) {
+    return retryAfterSplit(caller.get(), () -> retryAfterSplit(caller));
+  }
+
+  private <T> CompletableFuture<T> retryAfterSplit(
+      CompletableFuture<T> attempt, Supplier<CompletableFuture<T>> retry) {
+    int shardCount = member.getShardCount();
+    return attempt.exceptionallyComposeAsync(
+        _ ->
+            member.getShardCount() == shardCount
+                ? attempt
+                : reportPartialChange(retry.get(), List.of(attempt)),
+        member.loop);
   }
 
   /**
@@ -56,14 +78,17 @@ final class ClusterCalls {
    * does not claim that nothing was changed.
    */
   static <T> CompletableFuture<List<T>> awaitChange(List<CompletableFuture<T>> parts) {
-    return awaitAll(parts)
-        .exceptionallyCompose(
-            error ->
-                CompletableFuture.failedFuture(
-                    error.getCause() instanceof RequestException refusal
-                            && parts.stream().anyMatch(ClusterCalls::mayHaveApplied)
-                        ? createPartialChangeError(refusal.getDetail())
-                        : error));
+    return reportPartialChange(awaitAll(parts), parts);
+  }
+
+  private static <T> CompletableFuture<T> reportPartialChange(
+      CompletableFuture<T> result, List<? extends CompletableFuture<?>> parts) {
+    return result.exceptionallyCompose(
+        _ ->
+            result.exceptionNow() instanceof RequestException refusal
+                    && parts.stream().anyMatch(ClusterCalls::mayHaveApplied)
+                ? CompletableFuture.failedFuture(createPartialChangeError(refusal.getDetail()))
+                : result);
   }
 
   private static boolean mayHaveApplied(CompletableFuture<?> part) {
@@ -80,7 +105,7 @@ final class ClusterCalls {
           default -> refusal.getCode();
         };
     return new RequestException(
-        code, refusal.getMessage() + "; some shards may have applied the change");
+        code, refusal.getMessage().replace(PARTIAL_CHANGE_SUFFIX, "") + PARTIAL_CHANGE_SUFFIX);
   }
 
   static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {
@@ -96,7 +121,7 @@ final class ClusterCalls {
   }
 
   int getShard(String key) {
-    return Slots.getShard(key.getBytes(StandardCharsets.UTF_8), member.getShardCount());
+    return member.getShardMap().getShard(key);
   }
 
   /** Sends each shard's leader the items whose fact keys it owns, and merges the replies. */
@@ -104,31 +129,37 @@ final class ClusterCalls {
       List<T> items,
       Function<T, String> keyGetter,
       Function<List<T>, ShardRequest.Builder> requestFactory) {
-    return callAfterBarrier(
-            () -> {
-              Map<Integer, List<T>> parts =
-                  items.stream()
-                      .collect(
-                          groupingBy(
-                              item -> getShard(keyGetter.apply(item)), TreeMap::new, toList()));
-              List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-              // A request that cannot be built must fail the call before any other is sent.
-              Map<Integer, ShardRequest.Builder> requests =
-                  new TreeMap<>(Maps.transformValues(parts, requestFactory::apply));
-              boolean isChange =
-                  requests.values().stream().anyMatch(ShardRequest.Builder::hasDefine);
-              requests.forEach((shard, request) -> replies.add(member.calls.call(shard, request)));
-              return isChange ? awaitChange(replies) : awaitAll(replies);
-            })
-        .thenApply(ClusterCalls::mergeReplies);
+    return startAfterBarrier(() -> sendToOwners(items, keyGetter, requestFactory));
   }
 
-  private static DefineResponse mergeReplies(List<ShardReply> replies) {
+  /** After a split, only the parts that have failed are sent again. */
+  private <T> CompletableFuture<DefineResponse> sendToOwners(
+      List<T> items,
+      Function<T, String> keyGetter,
+      Function<List<T>, ShardRequest.Builder> requestFactory) {
+    Map<Integer, List<T>> parts =
+        items.stream()
+            .collect(groupingBy(item -> getShard(keyGetter.apply(item)), TreeMap::new, toList()));
+    List<CompletableFuture<DefineResponse>> responses = new ArrayList<>();
+    boolean isChange = false;
+    for (Map.Entry<Integer, List<T>> part : parts.entrySet()) {
+      ShardRequest.Builder request = requestFactory.apply(part.getValue());
+      isChange = request.hasDefine();
+      responses.add(
+          retryAfterSplit(
+              member.calls.call(part.getKey(), request).thenApply(ShardReply::getDefine),
+              () -> sendToOwners(part.getValue(), keyGetter, requestFactory)));
+    }
+    return (isChange ? awaitChange(responses) : awaitAll(responses))
+        .thenApply(ClusterCalls::mergeResponses);
+  }
+
+  private static DefineResponse mergeResponses(List<DefineResponse> parts) {
     DefineResponse.Builder response = DefineResponse.newBuilder();
-    for (ShardReply reply : replies) {
+    for (DefineResponse part : parts) {
       response
-          .setCreatedCount(response.getCreatedCount() + reply.getDefine().getCreatedCount())
-          .addAllConflictingKeys(reply.getDefine().getConflictingKeysList());
+          .setCreatedCount(response.getCreatedCount() + part.getCreatedCount())
+          .addAllConflictingKeys(part.getConflictingKeysList());
     }
     return response.build();
   }

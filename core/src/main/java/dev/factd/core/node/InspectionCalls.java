@@ -111,7 +111,7 @@ final class InspectionCalls {
     long startNanos = member.loop.getNanoTime();
     return calls
         .readAfterBarrier(() -> createQuery(request))
-        .thenCompose(
+        .thenComposeAsync(
             query -> {
               Wait wait =
                   new Wait(
@@ -122,7 +122,8 @@ final class InspectionCalls {
                       new CompletableFuture<>());
               pollShards(wait);
               return wait.result();
-            });
+            },
+            member.loop);
   }
 
   private record Wait(
@@ -150,7 +151,10 @@ final class InspectionCalls {
   private void pollShards(Wait wait) {
     var _ =
         calls
-            .callAllShards(ShardRequest.newBuilder().setInspection(wait.request()).build())
+            .retryAfterSplit(
+                () ->
+                    calls.callAllShards(
+                        ShardRequest.newBuilder().setInspection(wait.request()).build()))
             .whenComplete(
                 (replies, error) -> {
                   if (error != null) {

@@ -8,6 +8,7 @@ import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.NodeHealth;
+import dev.factd.core.placement.SplitPlanner;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -17,6 +18,7 @@ import dev.factd.protocol.ChangeMembershipRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +81,11 @@ final class LayoutController {
       root.getGroup().changeMembers(target);
     }
     ClusterObservation observation = observeCluster(layout, members);
-    if (!observation.equals(plannedObservation)) {
+    Optional<ClusterLayout> split =
+        SplitPlanner.planNextLayout(layout, observation, this::getSplitShardCount);
+    if (split.isPresent()) {
+      proposeLayout(split.get());
+    } else if (!observation.equals(plannedObservation)) {
       plannedObservation = observation;
       LayoutPlanner.planNextLayout(layout, observation).ifPresent(this::proposeLayout);
     }
@@ -101,6 +107,7 @@ final class LayoutController {
     }
     Leadership leadership = directory.getLeadership(LeaderDirectory.ROOT_GROUP);
     return hasPlannedChanges
+        || Layouts.getShardMap(layout).shardCount() < layout.getTargetShardCount()
         || layout.getLeavingNodesCount() > 0
         || (leadership != null
             && !Sets.symmetricDifference(
@@ -121,6 +128,11 @@ final class LayoutController {
     return term != RootReplica.NO_TERM
         && root.getLayout().getGeneration() >= proposedGeneration
         && root.getBarrier().isHealthy();
+  }
+
+  private int getSplitShardCount(int shard) {
+    Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
+    return leadership == null ? 0 : leadership.getSplitShardCount();
   }
 
   private void proposeLayout(ClusterLayout layout) {

@@ -24,6 +24,9 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.ShardMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +64,7 @@ final class Member implements ShardHost, RootListener {
   private final FailureDetector failureDetector;
   private final ReplicaManager replicas;
   private volatile ClusterLayout layout;
+  private volatile ShardMap shardMap;
   private volatile boolean isRemoved;
   private boolean hasOpenedShards;
   private boolean isStopping;
@@ -75,9 +79,12 @@ final class Member implements ShardHost, RootListener {
     this.layout =
         savedLayout.getGeneration() > 0 ? savedLayout : InitialLayout.createLayout(config);
     this.layoutExchange = new LayoutExchange(config);
+    this.shardMap = Layouts.getShardMap(layout);
     this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);
-    this.calls = new ShardCalls(loop, directory, router::sendMessage, random.nextLong());
+    this.calls =
+        new ShardCalls(
+            loop, directory, router::sendMessage, this::getShardCount, random.nextLong());
     this.root =
         new RootReplica(
             config.nodeId(),
@@ -101,7 +108,7 @@ final class Member implements ShardHost, RootListener {
                 getEvidence(),
                 getBarrier(),
                 directory,
-                this::getShardCount,
+                this::getShardMap,
                 this::getLocalStore,
                 this::sendToLeader),
             loop,
@@ -203,6 +210,7 @@ final class Member implements ShardHost, RootListener {
       return;
     }
     layout = next;
+    shardMap = Layouts.getShardMap(next);
     if (Layouts.isFormerNode(next, config.nodeId())) {
       leaveCluster();
     } else if (hasOpenedShards) {
@@ -287,8 +295,17 @@ final class Member implements ShardHost, RootListener {
   }
 
   @Override
-  public int getShardCount() {
-    return layout.getShardsCount();
+  public ShardMap getShardMap() {
+    return shardMap;
+  }
+
+  int getShardCount() {
+    return shardMap.shardCount();
+  }
+
+  @Override
+  public CompletableFuture<ShardReply> callShard(int shard, ShardRequest.Builder request) {
+    return calls.call(shard, request);
   }
 
   @Override
@@ -323,5 +340,10 @@ final class Member implements ShardHost, RootListener {
   @Override
   public NoticeLog createNoticeLog(int shard) {
     return environment.createNoticeLog(shard);
+  }
+
+  @Override
+  public MemoryShortage getMemoryShortage() {
+    return memoryLimits.findWorstShortage();
   }
 }

@@ -65,7 +65,7 @@ final class MemoryForecast {
     long committedCount = 0;
     long committedBytes = 0;
     for (long hash : hashes) {
-      FactRecord record = store.get(hash);
+      FactRecord record = store.getCopy(hash);
       if (record != null && record.isCommitted()) {
         committedCount++;
         committedBytes += record.getBytes().length;

@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
@@ -11,6 +12,7 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteRequest;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
@@ -73,12 +75,19 @@ final class MemoryLimits {
 
   private boolean isGrowing(Put put) {
     RootRecord row = evidence.getRecord(KeyHash.of(KeyHash.EVIDENCE, put.getKey()));
-    return row == null || row.isDeleted() || isGrowth(row.value().size(), put.getValue().size());
+    return row == null
+        || row.isDeleted()
+        || MemoryUsage.isGrowth(row.value().size(), put.getValue().size());
   }
 
-  /** The length of a value varies a little from update to update, which is no growth. */
-  private static boolean isGrowth(int previousBytes, int nextBytes) {
-    return nextBytes > previousBytes + Math.max(64, previousBytes / 8);
+  /** Returns the most severe shortage of any node, or the default instance. */
+  MemoryShortage findWorstShortage() {
+    return reports.isEmpty()
+        ? MemoryShortage.getDefaultInstance()
+        : reports.values().stream()
+            .map(Report::shortage)
+            .max(Comparator.comparing(MemoryShortage::getIsCritical))
+            .orElse(MemoryShortage.getDefaultInstance());
   }
 
   private void checkNodes(boolean isCriticalOnly, String remedy) {

@@ -81,7 +81,7 @@ public final class Node implements NodeApi {
     this.calls = new ClusterCalls(member);
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
-    this.subscriptions = new SubscriptionCalls(member, writes);
+    this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
     this.versionGuard = new FunctionVersionGuard(member, calls);
     this.statusReader = new StatusReader(member);
@@ -233,17 +233,8 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
-          return calls
-              .callAfterBarrier(
-                  () -> {
-                    Requests.checkLimit(
-                        "shard",
-                        Integer.toUnsignedLong(request.getShard()),
-                        member.getShardCount() - 1);
-                    return member.calls.call(
-                        request.getShard(), ShardRequest.newBuilder().setScan(request));
-                  })
-              .thenApply(ShardReply::getScan);
+          return calls.callAfterBarrier(
+              () -> FactScans.scanPage(member.calls, member.getShardMap(), request));
         });
   }
 

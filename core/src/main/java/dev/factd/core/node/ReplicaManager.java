@@ -26,7 +26,9 @@ final class ReplicaManager {
   private final LeaderDirectory directory;
   private final Supplier<ClusterLayout> layoutSupplier;
   private final SplittableRandom random;
-  private boolean hasDeletedObsoleteFiles;
+
+  // 0 until the first update.
+  private int knownShardCount;
 
   /** Any thread may call {@code layoutSupplier}. */
   ReplicaManager(
@@ -51,6 +53,9 @@ final class ReplicaManager {
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Placement placement = layout.getShards(shard);
       ShardReplica replica = shards.getReplica(shard);
+      if (knownShardCount > 0 && shard >= knownShardCount) {
+        environment.getConsensusFactory().markNewGroup(LeaderDirectory.getGroupId(shard));
+      }
       if (Layouts.listHosts(placement).contains(nodeId)) {
         if (replica == null) {
           openReplica(shard, placement);
@@ -58,12 +63,12 @@ final class ReplicaManager {
       } else if (replica != null) {
         shards.setReplica(shard, null);
         replica.destroy();
-      } else if (!hasDeletedObsoleteFiles) {
+      } else if (knownShardCount == 0) {
         // The replica may have moved away while this node was down.
         environment.getConsensusFactory().deleteGroup(LeaderDirectory.getGroupId(shard));
       }
     }
-    hasDeletedObsoleteFiles = true;
+    knownShardCount = layout.getShardsCount();
   }
 
   /** A node that is only in the target is not in the replicas, so it cannot found a group. */
@@ -82,7 +87,7 @@ final class ReplicaManager {
   /** Returns whether all replicas have caught up, apart from those that a move is still copying. */
   boolean hasCaughtUp() {
     ClusterLayout layout = layoutSupplier.get();
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+    for (int shard = 0; shard < Layouts.getShardMap(layout).shardCount(); shard++) {
       if (isPermanentReplica(layout.getShards(shard)) && host.getLocalStore(shard) == null) {
         return false;
       }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ final class ShardCalls {
     /** The highest term in which this call was sent as a define, otherwise 0. */
     long defineTerm;
 
+    /**
+     * If not 0, a split has moved keys of the call, which fails once the layout has this many
+     * shards.
+     */
+    int requiredShardCount;
+
     Pending(long id, int shard, ShardRequest.Builder request, long now) {
       this.id = id;
       this.shard = shard;
@@ -60,16 +67,19 @@ final class ShardCalls {
   private final BiConsumer<Integer, PeerMessage> sender;
   private final Long2ObjectLinkedOpenHashMap<Pending> calls = new Long2ObjectLinkedOpenHashMap<>();
   private final AtomicLong lastId;
+  private final IntSupplier shardCount;
 
   /** {@code firstId} must differ between runs, or a reply to an earlier run could be accepted. */
   ShardCalls(
       EventLoop loop,
       LeaderDirectory directory,
       BiConsumer<Integer, PeerMessage> sender,
+      IntSupplier shardCount,
       long firstId) {
     this.loop = loop;
     this.directory = directory;
     this.sender = sender;
+    this.shardCount = shardCount;
     this.lastId = new AtomicLong(firstId);
     directory.addListener(
         groupId -> {
@@ -81,7 +91,9 @@ final class ShardCalls {
         });
   }
 
+  /** Call it in the same task of the node loop that has read the shard map. */
   CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
+    request.setShardCount(shardCount.getAsInt());
     Pending pending = new Pending(lastId.incrementAndGet(), shard, request, loop.getNanoTime());
     loop.execute(
         () -> {
@@ -122,7 +134,12 @@ final class ShardCalls {
       // The copy for the later term may not have run yet, and would undo the caller's next delete.
       return;
     }
-    if (!reply.hasError()) {
+    if (reply.hasRequiredShardCount()) {
+      pending.requiredShardCount = reply.getRequiredShardCount();
+      pending.lastError =
+          new RequestException(
+              ErrorCode.ERROR_CODE_UNAVAILABLE, "shard " + pending.shard + " is splitting");
+    } else if (!reply.hasError()) {
       calls.remove(pending.id);
       pending.future.complete(reply);
     } else if (isRetryable(reply.getError().getCode())) {
@@ -142,7 +159,10 @@ final class ShardCalls {
   void tick(boolean isHealthy) {
     long now = loop.getNanoTime();
     for (Pending pending : List.copyOf(calls.values())) {
-      if (now - pending.deadlineNanos >= 0 || !isHealthy) {
+      if (now - pending.deadlineNanos >= 0
+          || !isHealthy
+          || (pending.requiredShardCount > 0
+              && pending.requiredShardCount <= shardCount.getAsInt())) {
         calls.remove(pending.id);
         pending.fail(
             pending.lastError != null

@@ -42,6 +42,8 @@ final class StatusReader {
         Topology.newBuilder()
             .setNodeId(member.getConfig().nodeId())
             .setClusterUid(layout.getClusterUid())
+            .setFoundingShardCount(layout.getFoundingShardCount())
+            .setTargetShardCount(layout.getTargetShardCount())
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
             .addAllLeavingNodes(layout.getLeavingNodesList())
@@ -51,7 +53,7 @@ final class StatusReader {
     if (rootLeaderId != LeaderDirectory.NO_LEADER) {
       topology.setRootLeader(rootLeaderId);
     }
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+    for (int shard = 0; shard < member.getShardCount(); shard++) {
       ShardInfo.Builder info =
           topology
               .addShardsBuilder()

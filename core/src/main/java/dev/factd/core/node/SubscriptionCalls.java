@@ -13,26 +13,33 @@ import java.util.concurrent.CompletableFuture;
 /** Applies validated subscription changes in every shard. Thread-safe. */
 final class SubscriptionCalls {
   private final Member member;
+  private final ClusterCalls calls;
   private final ClientWrites writes;
 
-  SubscriptionCalls(Member member, ClientWrites writes) {
+  SubscriptionCalls(Member member, ClusterCalls calls, ClientWrites writes) {
     this.member = member;
+    this.calls = calls;
     this.writes = writes;
   }
 
   CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request) {
     return writes
         .resolveRequestId(request.getRequestId())
-        .thenCompose(id -> subscribeInShards(request.toBuilder().setRequestId(id).build()))
+        .thenApply(id -> request.toBuilder().setRequestId(id).build())
+        .thenComposeAsync(call -> calls.retryAfterSplit(() -> subscribeInShards(call)), member.loop)
         .thenApply(_ -> SubscribeResponse.getDefaultInstance());
   }
 
   CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request) {
     return writes
         .resolveRequestId(request.getRequestId())
-        .thenApply(id -> request.toBuilder().setRequestId(id))
-        .thenCompose(
-            call -> callShards(List.of(), ShardRequest.newBuilder().setUnsubscribe(call).build()))
+        .thenApply(
+            id ->
+                ShardRequest.newBuilder()
+                    .setUnsubscribe(request.toBuilder().setRequestId(id))
+                    .build())
+        .thenComposeAsync(
+            call -> calls.retryAfterSplit(() -> callShards(List.of(), call)), member.loop)
         .thenApply(_ -> UnsubscribeResponse.getDefaultInstance());
   }
 

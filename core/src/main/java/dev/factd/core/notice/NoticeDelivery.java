@@ -251,7 +251,9 @@ public final class NoticeDelivery {
       expireSubscriptions(now);
       for (NoticeFeed feed : feeds.values()) {
         feed.checkTimeout(now);
-        feed.logCursor(log);
+        if (!outbox.areCursorsFrozen()) {
+          feed.logCursor(log);
+        }
       }
       long consumedCount = feeds.values().stream().filter(NoticeFeed::hasConsumer).count();
       windowBytes = Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, consumedCount));

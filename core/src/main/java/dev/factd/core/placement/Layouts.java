@@ -7,6 +7,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.ShardMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,13 @@ public final class Layouts {
 
   public static List<Integer> listNodeIds(ClusterLayout layout) {
     return layout.getNodesList().stream().map(NodeInfo::getId).toList();
+  }
+
+  /** Returns the map by which keys are routed. It lacks a pending shard. */
+  public static ShardMap getShardMap(ClusterLayout layout) {
+    return ShardMap.of(
+        layout.getFoundingShardCount(),
+        layout.getShardsCount() - (layout.getHasPendingShard() ? 1 : 0));
   }
 
   /** Every node replicates the root group: those that do not vote are learners. */

@@ -6,6 +6,7 @@ import dev.factd.core.wire.Placement;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.ShardMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -31,7 +32,9 @@ public final class MembershipChanges {
    */
   public static Optional<ClusterLayout> applyRequest(
       ClusterLayout layout, ChangeMembershipRequest request) {
-    checkArgument(request.hasAdd() || request.hasRemove(), "add and remove are both absent");
+    checkArgument(
+        request.hasAdd() || request.hasRemove() || request.hasShardCount(),
+        "add, remove and shard_count are all absent");
     ClusterLayout next = layout;
     if (request.hasRemove()) {
       next = markLeaving(next, request.getRemove());
@@ -39,12 +42,21 @@ public final class MembershipChanges {
     if (request.hasAdd()) {
       next = addNode(next, request.getAdd());
     }
+    if (request.hasShardCount()) {
+      int count = request.getShardCount();
+      checkArgument(
+          count >= 1 && count <= ShardMap.MAX_SHARD_COUNT,
+          "shard_count must be from 1 to " + ShardMap.MAX_SHARD_COUNT);
+      if (count > Math.max(layout.getShardsCount(), layout.getTargetShardCount())) {
+        next = next.toBuilder().setTargetShardCount(count).build();
+      }
+    }
     if (next.equals(layout)) {
       return Optional.empty();
     }
     int remainingCount = next.getNodesCount() - next.getLeavingNodesCount();
     checkState(
-        request.hasAdd() || remainingCount >= layout.getReplicaCount(),
+        request.hasAdd() || !request.hasRemove() || remainingCount >= layout.getReplicaCount(),
         String.format(
             Locale.ROOT,
             "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it",

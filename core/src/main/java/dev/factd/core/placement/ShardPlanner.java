@@ -58,6 +58,15 @@ final class ShardPlanner {
     return placements;
   }
 
+  /** Returns the replicas of a new shard, or fewer if too few nodes are ready. */
+  List<Integer> chooseNewReplicas() {
+    List<Integer> replicas = List.of();
+    for (int count = 0; count < layout.getReplicaCount(); count++) {
+      replicas = findBestMove(replicas, NO_SOURCE).map(Move::target).orElse(replicas);
+    }
+    return replicas.stream().sorted(comparingInt(id -> leaderCounts.get((int) id))).toList();
+  }
+
   private void forEachIdleShard(List<Integer> shards, IntConsumer action) {
     for (int shard : shards) {
       if (!Layouts.isMoving(placements.get(shard))) {

@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.notice.LeadershipCheck;
 import dev.factd.core.repair.input.ShardRouter;
+import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.RepairReport;
 
 /** What the repairs of a shard need from the rest of their node. Runs on the shard loop. */
@@ -17,4 +18,7 @@ public interface RepairHost extends ShardRouter, LeadershipCheck {
   boolean isOutboxFull();
 
   void sendRepairReport(RepairReport report);
+
+  /** Returns the most severe memory shortage of any node, or the default instance. */
+  MemoryShortage getMemoryShortage();
 }

@@ -74,13 +74,12 @@ public final class ShardRepairs {
     cycles = new CycleDetector(term, host, tasks, waits);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index);
-    results = new ResultValidator(term, tasks, leases, workers, commits);
+    results = new ResultValidator(term, host, tasks, leases, workers, commits);
     starter =
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
     scheduler = new Scheduler(term, host, queue, workers, starter);
-    sweeper =
-        new Sweeper(term, host.getSweepIntervalMillis(), finder, definitions, tasks, leases, index);
+    sweeper = new Sweeper(term, host, finder, definitions, tasks, leases, index);
   }
 
   /** Passes the events of each part on to the parts that are built on it. */
@@ -190,6 +189,10 @@ public final class ShardRepairs {
   public void onEvidenceReset() {
     finder.startScan();
     publisher.onRevision();
+  }
+
+  public void onShardMapChange() {
+    subscriber.moveRequests();
   }
 
   public void onLeaderChange(int otherShard) {

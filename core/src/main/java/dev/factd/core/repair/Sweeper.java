@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Sweeper {
   private static final int STEP_SIZE = 1024;
+  private static final long SHORTAGE_INTERVAL_MILLIS = 1000;
 
   private final LeaderTerm term;
   private final StaleFinder finder;
@@ -26,14 +27,14 @@ final class Sweeper {
   private final LeaseTable leases;
   private final DependencyIndex index;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
-  private final long intervalNanos;
+  private final RepairHost host;
   private long sweptNanos;
   private long segmentCursor;
   private boolean isRunning;
 
   Sweeper(
       LeaderTerm term,
-      long intervalMillis,
+      RepairHost host,
       StaleFinder finder,
       Definitions definitions,
       TaskTable tasks,
@@ -45,16 +46,18 @@ final class Sweeper {
     this.tasks = tasks;
     this.leases = leases;
     this.index = index;
-    this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    this.host = host;
     this.sweptNanos = term.loop().getNanoTime();
   }
 
   void tick(long now) {
     dropSegments();
+    // A sweep would not mark the frozen facts of a split, which replicas still serve.
     if (isRunning
+        || term.store().getSplitState().isHandingOff()
         || finder.isScanning()
         || !definitions.hasLoggedAllChanges()
-        || now - sweptNanos < intervalNanos) {
+        || now - sweptNanos < getIntervalNanos()) {
       return;
     }
     sweptNanos = now;
@@ -69,6 +72,17 @@ final class Sweeper {
       lease.isSuperseded |= isAffected(closureBuilder.takeClosure());
     }
     markFacts(tasks.copyHashes(), revision);
+  }
+
+  /**
+   * Deletes are the remedy for a memory shortage, but their tombstones take memory until a sweep.
+   */
+  private long getIntervalNanos() {
+    long intervalMillis = host.getSweepIntervalMillis();
+    return TimeUnit.MILLISECONDS.toNanos(
+        host.getMemoryShortage().getDescription().isEmpty()
+            ? intervalMillis
+            : Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS));
   }
 
   private void markFacts(LongArrayList hashes, long revision) {

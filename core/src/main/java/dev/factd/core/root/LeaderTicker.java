@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.PeerMessage;
@@ -32,7 +33,7 @@ final class LeaderTicker {
       PeerMessage message = PeerMessage.newBuilder().setPublicationSchedule(schedule).build();
       layout.getNodesList().forEach(node -> sender.accept(node.getId(), message));
     }
-    long sweptRevision = findSweptRevision(layout.getShardsCount());
+    long sweptRevision = findSweptRevision(Layouts.getShardMap(layout).shardCount());
     if (sweptRevision > droppingThrough) {
       droppingThrough = sweptRevision;
       leader.appendEntry(RootEntry.newBuilder().setDropTombstonesThrough(sweptRevision).build());
@@ -40,11 +41,17 @@ final class LeaderTicker {
   }
 
   /** Returns the revision through which every shard has logged a sweep. */
-  private long findSweptRevision(int shardCount) {
+  private long findSweptRevision(int routedCount) {
+    int shardCount = routedCount;
     long revision = Long.MAX_VALUE;
     for (int shard = 0; shard < shardCount; shard++) {
       Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
-      revision = Math.min(revision, leadership == null ? 0 : leadership.getSweptRevision());
+      if (leadership == null) {
+        return 0;
+      }
+      revision = Math.min(revision, leadership.getSweptRevision());
+      // A sweep does not cover the facts that have moved to a shard which this layout lacks.
+      shardCount = Math.max(shardCount, leadership.getSplitShardCount());
     }
     return revision;
   }

@@ -1,10 +1,12 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.SplitState;
 import dev.factd.core.notice.SubscriptionRequests;
 import dev.factd.core.wire.FunctionQuery;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
+import dev.factd.core.wire.SplitPart;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
@@ -42,7 +44,10 @@ final class RequestServer {
           }
         };
     leader.repairs.getDefinitions().onBarrier();
-    if (request.hasDefine()) {
+    SplitState split = leader.store.getSplitState();
+    if (RequestRouting.isMisrouted(request, split)) {
+      replier.accept(ShardReply.newBuilder().setRequiredShardCount(split.map().shardCount()));
+    } else if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
     } else {
       serveRequest(request, replier);
@@ -54,7 +59,10 @@ final class RequestServer {
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
       case LOOKUP ->
-          leader.lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
+          leader.lookups.receiveLookup(
+              request.getCallId(),
+              RequestRouting.removeMovedKeys(request.getLookup(), leader.store.getSplitState()),
+              replier);
       case DEFINE -> serveDefine(request.getDefine(), replier);
       case COLLISION_QUERY ->
           replier.accept(
@@ -75,6 +83,14 @@ final class RequestServer {
       case INSPECTION -> leader.inspector.receiveRequest(request.getInspection(), replier, refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier, refuse);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier, refuse);
+      case SPLIT_CURSOR -> {
+        SplitPart part = leader.handoff.exportPart(request.getSplitCursor());
+        if (part == null) {
+          refuse.run();
+        } else {
+          replier.accept(reply.setSplitPart(part));
+        }
+      }
       case REQUEST_NOT_SET -> refuse.run();
     }
   }

@@ -8,8 +8,13 @@ import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.ShardMap;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard replica needs from its node. Any thread may call it. */
@@ -20,7 +25,10 @@ public interface ShardHost {
 
   Barrier getBarrier();
 
-  int getShardCount();
+  ShardMap getShardMap();
+
+  /** Sends a request to the leader of another shard, and repeats it until a timeout. */
+  CompletableFuture<ShardReply> callShard(int shard, ShardRequest.Builder request);
 
   /** Returns this node's replica of a shard, if it has one that has caught up. */
   @Nullable FactStore getLocalStore(int shard);
@@ -38,4 +46,7 @@ public interface ShardHost {
 
   /** A replica has gained or lost its leadership. */
   void announceLeadership();
+
+  /** Returns the most severe memory shortage of any node, or the default instance. */
+  MemoryShortage getMemoryShortage();
 }

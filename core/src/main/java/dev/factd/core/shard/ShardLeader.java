@@ -4,6 +4,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.SplitState;
 import dev.factd.core.inspect.FactInspector;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
@@ -14,11 +15,13 @@ import dev.factd.core.repair.RepairHost;
 import dev.factd.core.repair.ShardRepairs;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.ShardMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +35,10 @@ public final class ShardLeader implements LeaderLog.Listener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   final int shard;
+
+  /** The public term, which is in fencing tokens. See {@link SplitState#termOffset}. */
   final long term;
+
   final FactStore store;
   final LeaderLog log;
   final ShardRepairs repairs;
@@ -40,26 +46,41 @@ public final class ShardLeader implements LeaderLog.Listener {
   final NoticeDelivery delivery;
   final FactInspector inspector;
   final RequestServer requests;
+  final ShardHandoff handoff;
   private final ShardReplica replica;
   private final TermLoop loop;
+  private ShardMap shardMap;
 
-  ShardLeader(ShardReplica replica, FactStore store, long term, long randomSeed) {
+  ShardLeader(ShardReplica replica, FactStore store, long raftTerm, long randomSeed) {
     this.replica = replica;
     this.shard = replica.shard;
-    this.term = term;
+    this.term = raftTerm + store.getSplitState().termOffset();
     this.store = store;
+    shardMap = findNewestShardMap();
     ShardHost host = replica.host;
     EvidenceTable evidence = host.getEvidence();
     RepairHost repairHost = new NodeServices();
     loop = new TermLoop(replica.loop);
     log =
         new LeaderLog(
-            shard, term, loop, store, payload -> replica.getGroup().append(term, payload), this);
+            shard,
+            raftTerm,
+            loop,
+            store,
+            payload -> replica.getGroup().append(raftTerm, payload),
+            this);
     RecordEncoder encoder =
         new RecordEncoder(store.getDictionary(), word -> log.openEntry().addWord(word));
     LeaderTerm leaderTerm =
         new LeaderTerm(
-            shard, term, loop, evidence, store, log, encoder, new SplittableRandom(randomSeed));
+            shard,
+            term,
+            loop,
+            evidence,
+            store,
+            log,
+            encoder,
+            new SplittableRandom(randomSeed + term));
     repairs = new ShardRepairs(leaderTerm, repairHost, host.getCrashBackoff());
     EngineView view = new EngineView(this);
     lookups = new LeaderLookups(replica.loop, store, view);
@@ -75,18 +96,19 @@ public final class ShardLeader implements LeaderLog.Listener {
             repairHost);
     inspector = new FactInspector(shard, loop, evidence, store, log, view);
     requests = new RequestServer(this);
+    handoff = new ShardHandoff(leaderTerm, host::getShardMap, replica::stopRole);
   }
 
   /** Gives the repairs what they need from the node and from the other parts of this leader. */
   private final class NodeServices implements RepairHost {
     @Override
     public int getShard(InputRef input) {
-      return input.getShard(getShardCount());
+      return input.getShard(shardMap);
     }
 
     @Override
     public int getShardCount() {
-      return replica.host.getShardCount();
+      return shardMap.shardCount();
     }
 
     @Override
@@ -115,6 +137,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     @Override
     public long getSweepIntervalMillis() {
       return replica.host.getConfig().sweepIntervalMillis();
+    }
+
+    @Override
+    public MemoryShortage getMemoryShortage() {
+      return replica.host.getMemoryShortage();
     }
 
     @Override
@@ -151,7 +178,20 @@ public final class ShardLeader implements LeaderLog.Listener {
     store.getSegments().clearPending();
   }
 
+  /** The shard learns of its own splits before the layout does. */
+  private ShardMap findNewestShardMap() {
+    ShardMap layoutMap = replica.host.getShardMap();
+    ShardMap ownMap = store.getSplitState().map();
+    return ownMap.shardCount() > layoutMap.shardCount() ? ownMap : layoutMap;
+  }
+
   private void tick() {
+    ShardMap newestMap = findNewestShardMap();
+    if (!newestMap.equals(shardMap)) {
+      shardMap = newestMap;
+      repairs.onShardMapChange();
+    }
+    handoff.tick();
     long now = loop.getNanoTime();
     repairs.tick(now);
     lookups.tick(now);

@@ -10,6 +10,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.fact.SplitState;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +42,19 @@ public final class ShardReplica implements StateMachine {
   /** A target of {@code generation} that the voters equal as of {@code position}. */
   private record ReachedTarget(long generation, LogPosition position) {}
 
+  private static final long NO_TERM = 0;
+
   final int shard;
   final ShardHost host;
   final EventLoop loop;
   private final long randomSeed;
   private volatile FactStore store;
   private volatile @Nullable ConsensusGroup group;
+  // The Raft term in which this replica leads. It then has at most one role: an importer until a
+  // new shard is complete, and otherwise a leader, apart from the moment at which it splits.
+  private volatile long leadingTerm = NO_TERM;
   private volatile @Nullable ShardLeader leader;
+  private @Nullable ShardImporter importer;
   private volatile CommittedMembers members;
   private volatile boolean isCaughtUp;
   private volatile ReachedTarget reachedTarget = new ReachedTarget(0, LogPosition.EMPTY);
@@ -87,8 +95,11 @@ public final class ShardReplica implements StateMachine {
    * read after a barrier, so it is at least as new as any that an earlier leader followed.
    */
   public void followPlacement(Supplier<Placement> placementSupplier, DemotionPolicy demotions) {
-    runAsConfirmedLeader(
-        _ -> {
+    long term = leadingTerm;
+    confirmAndRun(
+        loop,
+        () -> leadingTerm == term,
+        () -> {
           Placement placement = placementSupplier.get();
           Members target =
               demotions.applyDemotions(
@@ -105,7 +116,9 @@ public final class ShardReplica implements StateMachine {
   }
 
   public void transferLeadership(int nodeId) {
-    runAsLeader(_ -> getGroup().transferLeadership(nodeId));
+    if (leadingTerm != NO_TERM) {
+      getGroup().transferLeadership(nodeId);
+    }
   }
 
   ConsensusGroup getGroup() {
@@ -125,14 +138,19 @@ public final class ShardReplica implements StateMachine {
   public @Nullable Leadership getLeadership() {
     ShardLeader current = leader;
     ReachedTarget reached = reachedTarget;
-    return current == null
+    // A sweep must not be reported without the splits before it, nor a term with a later offset.
+    long sweptRevision = store.getSweptRevision();
+    SplitState split = store.getSplitState();
+    long term = leadingTerm;
+    return term == NO_TERM
         ? null
         : Leadership.newBuilder()
             .setGroupId(LeaderDirectory.getGroupId(shard))
-            .setTerm(current.term)
+            .setTerm(term + split.termOffset())
             .addAllVoters(members.members().voters())
-            .setSweptRevision(store.getSweptRevision())
-            .setFunctionCount(current.repairs.getFunctionCount())
+            .setSweptRevision(sweptRevision)
+            .setSplitShardCount(split.map().shardCount())
+            .setFunctionCount(current == null ? 0 : current.repairs.getFunctionCount())
             .setReachedGeneration(reached.generation)
             .setReachedPosition(
                 EntryPosition.newBuilder()
@@ -196,10 +214,23 @@ public final class ShardReplica implements StateMachine {
       onRefusal.accept(createNotLeaderError(shard));
       return;
     }
+    confirmAndRun(executor, () -> leader == claimant, () -> action.accept(claimant), onRefusal);
+  }
+
+  private void confirmAndRun(
+      Executor executor,
+      BooleanSupplier isClaimValid,
+      Runnable action,
+      Consumer<RequestException> onRefusal) {
+    long term = leadingTerm;
+    if (term == NO_TERM) {
+      onRefusal.accept(createNotLeaderError(shard));
+      return;
+    }
     Runnable confirmed =
         () -> {
-          if (leader == claimant) {
-            action.accept(claimant);
+          if (isClaimValid.getAsBoolean()) {
+            action.run();
           } else {
             onRefusal.accept(createNotLeaderError(shard));
           }
@@ -207,7 +238,7 @@ public final class ShardReplica implements StateMachine {
     host.getBarrier()
         .awaitAsLeader(
             new Barrier.LeaderClaim(
-                LeaderDirectory.getGroupId(shard), claimant.term, members.members().voters()),
+                LeaderDirectory.getGroupId(shard), term, members.members().voters()),
             () -> executor.execute(confirmed),
             onRefusal);
   }
@@ -250,28 +281,54 @@ public final class ShardReplica implements StateMachine {
   @Override
   public void applyEntry(long logIndex, long term, byte[] payload) {
     appliedIndex = logIndex;
-    ShardLeader current = leader;
+    long termOffset = store.getSplitState().termOffset();
     ShardEntry.apply(payload, term, store);
-    if (current != null && current.term == term) {
+    ShardLeader current = leader;
+    if (term == leadingTerm && termOffset != store.getSplitState().termOffset()) {
+      stopRole();
+      startRole();
+    } else if (term == leadingTerm && current != null) {
       current.log.onEntryApplied();
     }
   }
 
   @Override
   public void onLeaderStart(long term) {
-    ShardLeader started = new ShardLeader(this, store, term, randomSeed + term);
-    leader = started;
-    started.start();
-    host.announceLeadership();
+    leadingTerm = term;
+    startRole();
   }
 
   @Override
   public void onLeaderStop() {
+    if (leadingTerm != NO_TERM) {
+      leadingTerm = NO_TERM;
+      stopRole();
+      host.announceLeadership();
+    }
+  }
+
+  private void startRole() {
+    if (shard >= host.getShardMap().foundingCount()
+        && store.getSplitState().equals(SplitState.NONE)) {
+      importer = new ShardImporter(this, store, leadingTerm);
+      importer.start();
+    } else {
+      ShardLeader started = new ShardLeader(this, store, leadingTerm, randomSeed);
+      leader = started;
+      started.start();
+    }
+    host.announceLeadership();
+  }
+
+  void stopRole() {
     ShardLeader stopped = leader;
     leader = null;
     if (stopped != null) {
       stopped.stop();
-      host.announceLeadership();
+    }
+    if (importer != null) {
+      importer.stop();
+      importer = null;
     }
   }
 

@@ -99,7 +99,7 @@ public final class BackupDirectory {
     Manifest manifest =
         new Manifest(DataDirectory.FORMAT_VERSION, creationTime.toEpochMilli(), wasSecured, files);
     try {
-      BackupSummary summary = readContents(manifest).summary();
+      BackupSummary summary = readContents(manifest, shardCount).summary();
       manifest.writeManifest(path);
       return summary;
     } catch (InconsistentBackupException e) {
@@ -119,13 +119,14 @@ public final class BackupDirectory {
   }
 
   Contents readContents() throws IOException {
-    return readContents(Manifest.readManifest(path));
+    return readContents(Manifest.readManifest(path), Integer.MAX_VALUE);
   }
 
-  private Contents readContents(Manifest manifest) throws IOException {
+  private Contents readContents(Manifest manifest, int maxShardCount) throws IOException {
     RootBackup root = decodeFile(manifest, resolveRootFile(), RootBackup::new);
-    int shardCount = root.getHeader().getLayout().getShardsCount();
     BackupAnalyzer analyzer = new BackupAnalyzer(root.getHeader());
+    analyzer.checkShardCount(maxShardCount);
+    int shardCount = analyzer.getShardCount();
     long byteCount = Files.size(resolveRootFile());
     for (int shard = 0; shard < shardCount; shard++) {
       analyzer.addShard(shard, readShard(manifest, shard));

@@ -115,7 +115,10 @@ public final class Restorer {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
-    return InitialLayout.createLayout(nodes, original.getShardsCount(), replicaCount).toBuilder()
+    return InitialLayout.createLayout(
+            nodes, Layouts.getShardMap(original).shardCount(), replicaCount)
+        .toBuilder()
+        .setFoundingShardCount(original.getFoundingShardCount())
         .setGeneration(LAYOUT_GENERATION)
         .setClusterUid(original.getClusterUid())
         .build();

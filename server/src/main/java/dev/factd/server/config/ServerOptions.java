@@ -1,6 +1,7 @@
 package dev.factd.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.factd.protocol.ShardMap.MAX_SHARD_COUNT;
 
 import com.google.common.base.Joiner;
 import dev.factd.consensus.rejoin.RecoveryOverride;
@@ -31,7 +32,7 @@ public final class ServerOptions {
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
   private static final int MIN_SNAPSHOT_BYTES = 1024;
-  private static final int MAX_SHARD_COUNT = 1024;
+
   private static final int MIN_DEAD_NODE_TIMEOUT_MILLIS = 1000;
 
   @Option(

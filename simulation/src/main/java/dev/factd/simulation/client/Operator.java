@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Adds spare nodes, and removes and replaces random members. A request follows the response to the
- * previous one, without waiting for the replicas to move.
+ * previous one, without waiting for the replicas to move. Independently, it splits shards.
  */
 public final class Operator {
   private final SimulatedCluster cluster;
@@ -19,11 +19,13 @@ public final class Operator {
   private final ClientTransport transport;
   private int nextSpareId;
   private boolean isStopped;
+  private int shardCount;
 
   public Operator(SimulatedCluster cluster, ClientTransport transport) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.transport = transport;
+    this.shardCount = cluster.getSettings().shardCount();
     this.nextSpareId = cluster.getSettings().nodeCount();
   }
 
@@ -31,6 +33,20 @@ public final class Operator {
     if (cluster.getSettings().spareNodeCount() > 0) {
       scheduleRequest();
     }
+  }
+
+  /** Raises the shard count at random times, up to 9 shards. */
+  public void startSplits() {
+    scheduler.schedule(
+        scheduler.drawExponential(700 * MILLISECOND),
+        () -> {
+          if (!isStopped && shardCount < 8) {
+            shardCount += scheduler.getRandom().nextInt(1, 3);
+            ChangeMembershipRequest request =
+                ChangeMembershipRequest.newBuilder().setShardCount(shardCount).build();
+            transport.retryCall(api -> api.changeMembership(request), _ -> startSplits());
+          }
+        });
   }
 
   public void stop() {

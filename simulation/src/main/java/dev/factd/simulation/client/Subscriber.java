@@ -14,8 +14,10 @@ import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -28,6 +30,7 @@ public final class Subscriber {
   private final Consumer<Notice> onNotice;
   private final Set<Notice> processedNotices = new HashSet<>();
   private final List<Connection> connections = new ArrayList<>();
+  private final Map<String, Long> lastVersions = new HashMap<>();
   private double crashProbability;
   private boolean isAbsent;
 
@@ -125,6 +128,10 @@ public final class Subscriber {
                   && !notice.getIsWithdrawn()),
           () -> subscription + " received " + notice);
       if (processedNotices.add(notice.toBuilder().clearValue().clearInputs().build())) {
+        Long previous = lastVersions.put(notice.getKey(), notice.getVersion());
+        Invariant.P4_NOTICE_IS_DELIVERED.check(
+            previous == null || previous < notice.getVersion(),
+            () -> subscription + " first received " + notice + " after version " + previous);
         onNotice.accept(notice);
       }
     }

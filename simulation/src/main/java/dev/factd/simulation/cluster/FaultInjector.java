@@ -101,7 +101,7 @@ public final class FaultInjector {
     boolean dropsInbound = !dropsOutbound || scheduler.drawBoolean(0.75);
     // A partition of one channel lets a node pass barriers while one of its replicas is cut off.
     boolean dropsAllChannels = scheduler.drawBoolean(0.6);
-    int onlyChannel = random.nextInt(Network.PEER_CHANNEL, cluster.getSettings().shardCount() + 1);
+    int onlyChannel = random.nextInt(Network.PEER_CHANNEL, cluster.getShardCount() + 1);
     Network.Filter filter =
         (senderId, receiverId, channel) ->
             side.contains(senderId) != side.contains(receiverId)

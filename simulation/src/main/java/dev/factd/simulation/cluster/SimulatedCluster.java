@@ -23,12 +23,15 @@ public final class SimulatedCluster {
   /** For each generation, its root voters and the time at which a node first had it. */
   private final TreeMap<Long, VoterSet> voterSets = new TreeMap<>();
 
+  private int shardCount;
+
   private record VoterSet(List<Integer> voters, long timeNanos) {}
 
   /** Starts all nodes with empty disks. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
     this.scheduler = scheduler;
     this.settings = settings;
+    this.shardCount = settings.shardCount();
     this.network = new Network(scheduler);
     this.consensus = new SimulatedConsensus(scheduler, network, settings.raft());
     this.history = new History(scheduler);
@@ -47,7 +50,13 @@ public final class SimulatedCluster {
     return memberIds.stream().map(this::getNode).toList();
   }
 
+  /** Returns the most shards that any layout has had. */
+  public int getShardCount() {
+    return shardCount;
+  }
+
   void recordLayout(ClusterLayout layout) {
+    shardCount = Math.max(shardCount, layout.getShardsCount());
     if (layout.getGeneration() > 0) {
       voterSets.putIfAbsent(
           layout.getGeneration(), new VoterSet(layout.getVotersList(), scheduler.getTimeNanos()));

@@ -3,6 +3,7 @@ package dev.factd.simulation.cluster;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.node.Node;
@@ -32,6 +33,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedProcess.Loop nodeLoop;
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
+  private List<MemoryUsage> memoryUsages = List.of();
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
@@ -228,5 +230,14 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public boolean hasCaughtUp() {
     return rootReplica != null && rootReplica.hasCaughtUp();
+  }
+
+  public void setMemoryUsages(List<MemoryUsage> usages) {
+    memoryUsages = usages;
+  }
+
+  @Override
+  public List<MemoryUsage> getMemoryUsages() {
+    return memoryUsages;
   }
 }

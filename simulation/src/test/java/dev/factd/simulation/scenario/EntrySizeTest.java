@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
-import dev.factd.protocol.Definition;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.WriteRequest;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EntrySizeTest {
@@ -18,17 +18,12 @@ class EntrySizeTest {
   @Test
   void fourMegabytesOfDeletionNoticesTakeFourEntries() {
     try (TestCluster context = new TestCluster(1)) {
-      DefineRequest.Builder definitions = DefineRequest.newBuilder();
+      List<String> keys =
+          IntStream.range(0, 4_000).mapToObj(index -> index + "/" + "x".repeat(1_000)).toList();
+      DefineRequest definitions = context.createDefineRequest(keys);
       WriteRequest.Builder deletions = WriteRequest.newBuilder();
-      for (int index = 0; index < 4_000; index++) {
-        String key = index + "/" + "x".repeat(1_000);
-        Definition definition =
-            context.catalog.createDefinition(key, TestCluster.createProgram(10, 1), List.of());
-        context.catalog.addInitialDefinition(definition);
-        definitions.addDefinitions(definition);
-        deletions.addChanges(Change.newBuilder().setDeleteFact(key));
-      }
-      context.callWithRetries(api -> api.define(definitions.build()));
+      keys.forEach(key -> deletions.addChanges(Change.newBuilder().setDeleteFact(key)));
+      context.callWithRetries(api -> api.define(definitions));
       long firstIndex = context.getStatus(SHARD_LEADER).getShards(0).getReplica().getAppliedIndex();
       // Without a consumer, no entry advances a cursor.
       context.auditSubscriber.setAbsent(true);

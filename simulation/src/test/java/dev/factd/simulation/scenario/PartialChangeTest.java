@@ -6,12 +6,12 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.protocol.DefineRequest;
-import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.UnsubscribeRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 class PartialChangeTest {
   @SeededTest
@@ -41,15 +41,10 @@ class PartialChangeTest {
   }
 
   private static DefineRequest createRequest(TestCluster context, int... shards) {
-    DefineRequest.Builder request = DefineRequest.newBuilder();
-    for (int shard : shards) {
-      String key = context.findKey("quote" + shards.length + "/", shard);
-      Definition definition =
-          context.catalog.createDefinition(key, TestCluster.createProgram(10, 1), List.of());
-      context.catalog.addInitialDefinition(definition);
-      request.addDefinitions(definition);
-    }
-    return request.build();
+    return context.createDefineRequest(
+        IntStream.of(shards)
+            .mapToObj(shard -> context.findKey("quote" + shards.length + "/", shard))
+            .toList());
   }
 
   private static ErrorCode waitForErrorCode(TestCluster context, CompletableFuture<?> call) {

@@ -197,6 +197,17 @@ final class TestCluster implements AutoCloseable {
         api -> api.define(DefineRequest.newBuilder().addDefinitions(definition).build()));
   }
 
+  /** Returns a request that defines facts without inputs, and adds them to the catalog. */
+  DefineRequest createDefineRequest(List<String> keys) {
+    DefineRequest.Builder request = DefineRequest.newBuilder();
+    for (String key : keys) {
+      Definition definition = catalog.createDefinition(key, createProgram(10, 1), List.of());
+      catalog.addInitialDefinition(definition);
+      request.addDefinitions(definition);
+    }
+    return request.build();
+  }
+
   /** Defines {@code quote}, which reads the evidence {@code rate}, and writes rate 1. */
   void defineQuote() {
     putEvidence("rate", 1);

@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** The steps that the tests of this package share. */
-final class Backups {
+public final class Backups {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private Backups() {}
@@ -61,7 +61,7 @@ final class Backups {
   }
 
   /** Restores {@code backup} and starts its cluster. */
-  static LocalCluster restoreCluster(
+  public static LocalCluster restoreCluster(
       Path backup, Path outputDirectory, int basePort, int nodeCount, String... flags)
       throws Exception {
     String nodes = LocalCluster.formatNodeAddresses(basePort, nodeCount);

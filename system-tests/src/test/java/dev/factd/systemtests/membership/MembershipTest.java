@@ -1,15 +1,19 @@
 package dev.factd.systemtests.membership;
 
+import static dev.factd.systemtests.cli.CommandResult.runFactd;
 import static dev.factd.systemtests.membership.CheckedLoad.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
+import dev.factd.systemtests.backup.Backups;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -109,6 +113,47 @@ class MembershipTest {
         cluster.waitUntilReady(TIMEOUT);
         load.waitForNextRound();
       }
+    }
+  }
+
+  @Test
+  void splitsShardsOntoANewNodeAndSurvivesARestartAndARestore() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (LocalCluster cluster = startCluster(3, "--snapshot-log-bytes=20000");
+        CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
+      String endpoints = "--endpoints=" + String.join(",", cluster.getEndpoints());
+      load.getClient().addNode(cluster.startNewNode().getNodeInfo());
+
+      runFactd("split", endpoints, "--timeout=2m").assertStatus(0);
+
+      Topology topology = load.getClient().getTopology();
+      assertThat(topology.getShardsCount()).isEqualTo(8);
+      assertThat(countReplicas(topology, 3)).isEqualTo(6);
+      load.waitForNextRound();
+      cluster.getNodes().forEach(LocalNode::kill);
+      cluster.getNode(3).wipe();
+      for (LocalNode node : cluster.getNodes()) {
+        node.restart();
+      }
+      cluster.waitUntilReady(TIMEOUT);
+      runFactd("backup", "create", backup.toString(), endpoints, "--timeout=2m").assertStatus(0);
+    }
+
+    try (PortReservation ports = PortReservation.reserveAny(1);
+        LocalCluster cluster =
+            Backups.restoreCluster(
+                backup, directory.resolve("restored"), ports.getBasePort(), 1, "--replicas=1");
+        FactdClient client =
+            FactdClient.connect(ClientOptions.of(cluster.getEndpoints()).withTimeout(TIMEOUT))) {
+      client.splitShards(9);
+      waitUntilBalanced(client, topology -> topology.getShardsCount() == 9);
+      assertThat(client.scanFacts(""))
+          .toIterable()
+          .hasSize(200)
+          .allSatisfy(
+              fact ->
+                  assertThat(client.lookup(fact.getDefinition().getKey()).getVersion())
+                      .isPositive());
     }
   }
 

@@ -82,7 +82,12 @@ class RecoveryTest {
       client.addNode(members.get(1).getNodeInfo());
       client.addNode(members.get(2).getNodeInfo());
       processes.waitUntilReady(members, TIMEOUT);
+      // The survivor's flag must not force the members of the new shard.
+      client.splitShards(2);
       waitUntil("the groups have grown", () -> !client.getTopology().getIsRebalancing());
+      assertThat(Files.readString(survivor.getLogFile()))
+          .contains("Group 1 starts with")
+          .doesNotContain("Group 2 starts with");
       client.put("rate", encodeNumber(2));
       client.define(createDefinition("quote", "copy"));
 

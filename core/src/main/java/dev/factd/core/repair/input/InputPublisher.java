@@ -217,7 +217,10 @@ public final class InputPublisher {
               InputUpdate.newBuilder()
                   .setKey(subscription.request.getKey())
                   .setStatus(InputStatus.INPUT_STATUS_PENDING);
-          if (isPending) {
+          // The reader asks the new shard for a moved fact once its layout has that shard.
+          if (isPending
+              || (record == null
+                  && !term.store().getSplitState().ownsKey(update.getKey().toByteArray()))) {
             return sendStatus(subscription, update);
           } else if (record == null || !record.getKey().equals(update.getKey())) {
             return sendStatus(subscription, update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED));

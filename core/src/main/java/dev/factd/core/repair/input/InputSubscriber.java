@@ -171,6 +171,26 @@ public final class InputSubscriber {
     }
   }
 
+  /** Sends the open requests for facts that a split has moved to their new shards. */
+  public void moveRequests() {
+    for (Source source : List.copyOf(sources.values())) {
+      List<RequestedInput> moved =
+          source.inputs.values().stream()
+              .filter(input -> router.getShard(input.ref) != input.shard)
+              .toList();
+      for (RequestedInput input : moved) {
+        source.inputs.remove(input.ref);
+        input.shard = router.getShard(input.ref);
+        input.needsStatus = true;
+        getSource(input.shard).inputs.put(input.ref, input);
+        sendRequest(input);
+      }
+      if (!moved.isEmpty()) {
+        startSession(source);
+      }
+    }
+  }
+
   /** Another shard has a new leader, which lacks this leader's requests. */
   public void onLeaderChange(int shard) {
     if (sources.containsKey(shard)) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestedInput {
   final InputRef ref;
-  final int shard;
+  int shard;
 
   /** Each runs once, at the next change of the status. */
   Set<Runnable> listeners = new LinkedHashSet<>(2);

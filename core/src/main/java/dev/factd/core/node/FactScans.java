@@ -1,0 +1,73 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Requests;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
+import dev.factd.core.table.Pages;
+import dev.factd.core.wire.ShardReply;
+import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.ShardMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Scans a founding shard together with the shards that have split from it. A cursor is a position
+ * in the order of key hashes, which means the same in every shard, so a scan survives splits.
+ */
+final class FactScans {
+  private FactScans() {}
+
+  /** Call on the node loop, after a barrier. */
+  static CompletableFuture<ScanFactsResponse> scanPage(
+      ShardCalls calls, ShardMap map, ScanFactsRequest request) {
+    Requests.checkLimit("shard", Integer.toUnsignedLong(request.getShard()), map.shardCount() - 1);
+    if (request.getShard() >= map.foundingCount()) {
+      return CompletableFuture.completedFuture(ScanFactsResponse.getDefaultInstance());
+    }
+    List<CompletableFuture<ScanFactsResponse>> pages = new ArrayList<>();
+    for (int shard = request.getShard(); shard < map.shardCount(); shard += map.foundingCount()) {
+      pages.add(
+          calls
+              .call(shard, ShardRequest.newBuilder().setScan(request))
+              .thenApply(ShardReply::getScan));
+    }
+    return pages.size() == 1
+        ? pages.getFirst()
+        : ClusterCalls.awaitAll(pages).thenApply(FactScans::mergePages);
+  }
+
+  /** The merged page ends where the shortest page does, or earlier if it is too large. */
+  private static ScanFactsResponse mergePages(List<ScanFactsResponse> pages) {
+    long endTag =
+        pages.stream()
+            .mapToLong(ScanFactsResponse::getNextCursor)
+            .filter(cursor -> cursor != 0)
+            .min()
+            .orElse(LongTable.TAG_LIMIT);
+    Map<Long, List<ScannedFact>> factsByHash =
+        pages.stream()
+            .flatMap(page -> page.getFactsList().stream())
+            .collect(
+                Collectors.groupingBy(
+                    fact -> KeyHash.of(KeyHash.FACT, fact.getDefinition().getKey())));
+    factsByHash.keySet().removeIf(hash -> hash >>> 32 >= endTag);
+    ScanFactsResponse.Builder merged = ScanFactsResponse.newBuilder();
+    long nextCursor =
+        Pages.visitPage(
+            new LongArrayList(factsByHash.keySet()),
+            endTag % LongTable.TAG_LIMIT,
+            hash -> {
+              List<ScannedFact> facts = factsByHash.getOrDefault(hash, List.of());
+              merged.addAllFacts(facts);
+              return facts.stream().mapToInt(ScannedFact::getSerializedSize).sum();
+            });
+    return merged.setNextCursor(nextCursor).build();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.api.MemoryUsage;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WorkRequest;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Node 1 nears its memory limit. It neither receives the requests nor leads a group. */
+class MemoryLimitsTest {
+  private static final long LIMIT_BYTES = 10_000_000;
+
+  @SeededTest
+  void shortageRefusesOnlyGrowthAndShortensTheSweepInterval(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      context.startWorker();
+
+      setUsedPercent(context, 80);
+
+      assertThatThrownBy(() -> context.putEvidence("fee", 1))
+          .hasMessageContaining("node 1 is short of memory");
+      context.putEvidence("rate", 2);
+      context.waitUntilValid("quote");
+      context.deleteFact("quote");
+      context.runFor(3_000);
+      assertThat(context.getStatus(1).getTombstoneCount()).isZero();
+      setUsedPercent(context, 50);
+      context.putEvidence("fee", 1);
+    }
+  }
+
+  @SeededTest
+  void factsWithoutACommitCountWithTheirFutureSize(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      setUsedPercent(context, 72);
+      DefineRequest request =
+          context.createDefineRequest(
+              IntStream.range(0, 3_000).mapToObj(index -> "quote/" + index).toList());
+      context.callWithRetries(api -> api.define(request));
+      context.runFor(500);
+
+      assertThat(context.getStatus(1).getMemoryShortage()).contains("75%");
+      context.startWorker();
+      context.runFor(20_000);
+      assertThat(context.getStatus(1).getMemoryShortage()).isEmpty();
+    }
+  }
+
+  @SeededTest
+  void largeResultFailsDuringACriticalShortageAndASmallOneCommits(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      setUsedPercent(context, 95);
+      WorkRequest.Builder request =
+          worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_COMMIT).toBuilder();
+      request
+          .getResultsBuilder(0)
+          .getResultsBuilder(0)
+          .setValue(ByteString.copyFromUtf8("0".repeat(10_000)));
+
+      assertThat(context.waitFor(worker.sendResult(request.build())))
+          .isEqualTo(Outcome.OUTCOME_LIMIT_EXCEEDED);
+
+      assertThat(context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED).getMessage())
+          .contains("lacks the memory");
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  private static void setUsedPercent(TestCluster context, int percent) {
+    context
+        .cluster
+        .getNode(1)
+        .setMemoryUsages(
+            List.of(
+                new MemoryUsage(
+                    MemoryUsage.Kind.TOTAL,
+                    "its container",
+                    LIMIT_BYTES * percent / 100,
+                    LIMIT_BYTES)));
+    context.runFor(500);
+  }
+}
