@@ -145,3 +145,48 @@ The report's gap used to end with any answer, and now ends only with a VALID one
 
 The 218 ms came 4 s after the kill, while the restarted node was rejoining. [failover.md](failover.md#lookups-at-a-restarted-node) has
 the cause and the fix.
+
+## Fewer threads
+
+These runs follow [overload.md](overload.md), which moved forwarding from the node loop to the connection loops. The graph is that of `fulwood-small.json`,
+with storms at 5, 9.5 and 14 s of an 18 s run, on 32 vCPUs. Each row is one run, with the repair engine of 0.3.0. Server CPU covers the 18 s.
+
+| Design | Host wait, s | Server CPU, s | Lookup p50, ms | p99 of each storm, ms | Stale-hit p99 of the third, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 4 | 185 | 2.1 | 29, 21, 10 | 96 |
+| Forwarding on the connection loops, with the new SDK | 11 | 192 | 1.6 | 41, 15, 6.4 | 60 |
+| 2 connection loops instead of 8 | 28 | 179 | 1.6 | 81, 17, 9.4 | 62 |
+| 2 connection loops, and barrier rounds at least 500 µs apart | 1 | 173 | 1.8 | 96, 9.1, 4.9 | 53 |
+| 2 connection loops, and 3 shard threads instead of 9 | 1 | 153 | 1.1 | 9.8, 20, 4.1 | 132 |
+| All client connections on the node loop, so a VALID lookup has no hand-off | 1 | 152 | 2.1 | 56, 16, 9.8 | 56 |
+
+**No design reached 5 ms in the first storm and 2 ms later, none halved the CPU time, and the last four were not adopted.**
+
+- Without any hand-off the servers saved 21% of their CPU time, and the p99 did not fall. The wrong guess was that hand-offs cause the tail.
+  Each node loop was then 86% busy at 60,000 lookups a second, so barriers would wait behind clients.
+- Fewer connection loops lower the peak rate, which needs about one loop for each 450,000 lookups a second.
+- Three shard threads doubled the time of the initial load, from 11 to 20 s. Threads are assigned in turn, which probably put a node's three leaders on one.
+
+In the second row's storms, the three nodes' shard loops used 3.1 cores, connection loops 2.4, node loops 1.7, peer I/O 1.1, the Raft logs 1.2 and the compiler 0.5.
+The connection loops, which also serve the workers, were scheduled 24,000 times a second, for 100 µs each time.
+
+## Where the tail is
+
+With the new repair engine, temporary probes counted slow lookups and tasks inside the nodes. The nodes had 2 connection loops and 3 shard threads, with one leader on each.
+A second has 60,000 lookups.
+
+| JVM options | Host wait, s | Period | VALID lookups over 5 ms, per second | Others over 5 ms, per second | Storm's p99 at the client, ms |
+| --- | --- | --- | --- | --- | --- |
+| A heap of 3 GiB, touched at the start | 32 | First storm, first second | 41,261 | 3,798 | 319 |
+| | | Third storm, first second | 71 | 99 | 4.9 |
+| No uncommon traps | 1 | First storm, first second | 12,043 | 2,048 | 71 |
+| | | First storm, next 3 s | 150 | 3 | |
+| | | Third storm, first second | 5,276 | 683 | 25 |
+| | | Third storm, next 3 s | 0 | 8 | |
+
+The tail is the first second of a storm. In the quiet run, the shard loops then ran over 120 tasks of 3 to 23 ms, and a lookup overtakes queued tasks but not the running one.
+VALID lookups use no shard loop and were slow too, which suggests a shortage of cores while all workers start. No probe confirmed that.
+
+Both options were attempts to make a node warm before its first storm. The first removes the page faults of a growing heap, and the second removes
+deoptimization. Neither closed the gap to the third storm, so **a node still takes traffic cold**. Lookups of absent keys at the start were not built: they
+would compile neither the STALE path nor the repairs.
