@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.report.ServiceGap.Request;
 import dev.factd.bench.timing.Interval;
 import dev.factd.checker.history.Event.AttemptOutcome;
-import dev.factd.protocol.Slots;
+import dev.factd.protocol.ShardMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +16,12 @@ final class FaultAnalysis {
   private final Recording recording;
   private final Measurements.NodeFault fault;
   private final Interval window;
+  private final ShardMap shards;
 
   FaultAnalysis(Recording recording, Measurements.NodeFault fault) {
     this.recording = recording;
     this.fault = fault;
+    shards = ShardMap.of(recording.run.getTopology());
     window = new Interval(fault.interval().startNanos(), fault.rejoinNanos());
   }
 
@@ -74,8 +76,7 @@ final class FaultAnalysis {
 
   private long computeGroupKey(int process, int fact) {
     byte[] key = recording.run.getGraph().getFactKey(fact).getBytes(UTF_8);
-    int shardCount = recording.run.getTopology().getShardsCount();
-    return (long) process * shardCount + Slots.getShard(key, shardCount);
+    return (long) process << Integer.SIZE | shards.getShard(key);
   }
 
   private @Nullable Double computeGapMillis(Supplier<Stream<Request>> requests) {

@@ -2,6 +2,7 @@ package dev.factd.bench.report;
 
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event;
+import dev.factd.checker.Violation;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -60,6 +61,9 @@ public final class Measurements {
 
   /** Faults on processes that this run does not control. */
   public final Queue<Event> skippedEvents = new ConcurrentLinkedQueue<>();
+
+  /** Broken promises that the history cannot express. */
+  public final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
   /** Describes each rejoin or membership change that timed out. Any fails the run. */
   public final Set<String> timeouts = new CopyOnWriteArraySet<>();

@@ -113,7 +113,9 @@ public final class BenchRunner {
     if (!run.getOptions().isPeak) {
       new TrafficAnalysis(run).putFigures(figures);
     }
-    return Report.create(run.getWorkload(), check, isConverged, figures);
+    Report report = Report.create(run.getWorkload(), check, isConverged, figures);
+    run.getMeasurements().violations.forEach(report::addViolation);
+    return report;
   }
 
   private void startProcesses() throws Exception {

@@ -9,9 +9,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Derives the windows in which P6 forbids every answer from the windows of other faults. */
 final class BlockedRecoveries {
+  private static final long MIN_DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_PROMOTION_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private BlockedRecoveries() {}
 
   /**
@@ -26,7 +30,9 @@ final class BlockedRecoveries {
     int blockingCount = (voters.size() - 1) / 2;
     List<Fault> windows = new ArrayList<>();
     for (Fault loss : voterOutages) {
-      if (loss.kind() == FaultKind.DISK_LOSS && blockingCount > 0) {
+      if (loss.kind() == FaultKind.DISK_LOSS
+          && blockingCount > 0
+          && voterOutages.stream().noneMatch(other -> mayBeDemoted(other, loss.startNanos()))) {
         long restartNanos = loss.endNanos();
         Map<Integer, Long> endNanosByNode = new HashMap<>();
         for (Fault other : voterOutages) {
@@ -48,5 +54,11 @@ final class BlockedRecoveries {
       }
     }
     return windows;
+  }
+
+  /** A voter is demoted during a long outage, and promoted some time after it. */
+  private static boolean mayBeDemoted(Fault outage, long nanos) {
+    return nanos - outage.startNanos() > MIN_DEMOTION_NANOS
+        && nanos - outage.endNanos() < MAX_PROMOTION_NANOS;
   }
 }

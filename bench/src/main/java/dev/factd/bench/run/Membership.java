@@ -13,8 +13,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /**
- * Adds and removes local nodes. Each method blocks until the replicas have moved, and records the
- * change as a fault whose rejoin time is the time of the rebalancing. Thread-safe.
+ * Adds and removes local nodes, and splits shards. Each method blocks until the replicas have
+ * moved, and records the change as a fault whose rejoin time is the time of the rebalancing.
+ * Thread-safe.
  */
 public final class Membership {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
@@ -32,42 +33,51 @@ public final class Membership {
   public void addNode(LocalNode node) throws IOException, InterruptedException, TimeoutException {
     node.setDelayMillis(run.getOptions().peerDelayMillis);
     run.getParticipants().announceEndpoints();
-    changeMembership("add_node", node, client -> client.addNode(node.getNodeInfo()));
+    changeLayout(
+        "add_node", List.of(node.getId()), 0, client -> client.addNode(node.getNodeInfo()));
   }
 
   public void removeNode(LocalNode node)
       throws IOException, InterruptedException, TimeoutException {
     run.getFaults().allowExit(node.getId());
     node.markRemoved();
-    changeMembership("remove_node", node, client -> client.removeNode(node.getId()));
+    changeLayout(
+        "remove_node", List.of(node.getId()), 0, client -> client.removeNode(node.getId()));
   }
 
-  private void changeMembership(
-      String type, LocalNode node, Function<FactdClient, Topology> request)
+  public void splitShards(int shardCount)
       throws IOException, InterruptedException, TimeoutException {
-    run.printProgress("%s %d", type, node.getId());
+    changeLayout("split_shards", List.of(), shardCount, client -> client.splitShards(shardCount));
+  }
+
+  private void changeLayout(
+      String type,
+      List<Integer> nodeIds,
+      int minShardCount,
+      Function<FactdClient, Topology> request)
+      throws IOException, InterruptedException, TimeoutException {
+    run.printProgress("%s %s", type, nodeIds);
     long startNanos = System.nanoTime();
     partitions.beginVoterChange();
     try (FactdClient client = FactdClient.connect(run.createClientOptions().withTimeout(TIMEOUT))) {
       Topology topology = request.apply(client);
       long acceptedRevision = topology.getRevision();
       Interval interval = new Interval(startNanos, System.nanoTime());
-      while (topology.getIsRebalancing() || topology.getRevision() < acceptedRevision) {
+      while (topology.getIsRebalancing()
+          || topology.getShardsCount() < minShardCount
+          || topology.getRevision() < acceptedRevision) {
         if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw new TimeoutException(
-              String.format(
-                  Locale.ROOT, "%s %d has not finished: %s", type, node.getId(), topology));
+              String.format(Locale.ROOT, "%s %s has not finished: %s", type, nodeIds, topology));
         }
         Thread.sleep(POLL_INTERVAL);
         topology = client.getTopology();
       }
       run.setTopology(topology);
-      run.printProgress("%s %d has finished", type, node.getId());
+      run.printProgress("%s %s has finished", type, nodeIds);
       run.getMeasurements()
           .nodeFaults
-          .add(
-              new Measurements.NodeFault(
-                  type, List.of(node.getId()), interval, true, System.nanoTime()));
+          .add(new Measurements.NodeFault(type, nodeIds, interval, true, System.nanoTime()));
     }
     partitions.endVoterChange();
   }

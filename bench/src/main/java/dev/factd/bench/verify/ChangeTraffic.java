@@ -8,6 +8,8 @@ import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.report.Measurements;
 import dev.factd.bench.run.Run;
+import dev.factd.checker.Rule;
+import dev.factd.checker.Violation;
 import dev.factd.checker.history.Event;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Change;
@@ -18,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -165,12 +166,14 @@ final class ChangeTraffic {
     } else {
       DefineResponse response = client.define(createDefinition(fact, parameter));
       if (response.getConflictingKeysCount() > 0) {
-        throw new IllegalStateException(
-            String.format(
-                Locale.ROOT,
-                "The define of %s conflicts with a definition that revision %d deleted",
-                graph.getFactKey(fact),
-                delete.revision()));
+        run.getMeasurements()
+            .violations
+            .add(
+                new Violation(
+                    Rule.P1_DURABILITY,
+                    graph.getFactKey(fact),
+                    "a define conflicts with the definition that was deleted at revision "
+                        + delete.revision()));
       }
     }
     run.getHistory()

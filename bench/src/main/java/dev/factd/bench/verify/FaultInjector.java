@@ -107,6 +107,10 @@ final class FaultInjector {
       case ADD_NODE -> {
         return addNode();
       }
+      case SPLIT_SHARDS -> {
+        int shardCount = run.getTopology().getShardsCount() + random.nextInt(1, 4);
+        runWithOptionalCrash(node, _ -> faults.getMembership().splitShards(shardCount));
+      }
       case REMOVE_NODE -> removeNode(node);
     }
     return true;
@@ -171,7 +175,7 @@ final class FaultInjector {
     runWithOptionalCrash(node, _ -> faults.getMembership().removeNode(node));
   }
 
-  /** Every second time, kills and restarts {@code node} while its replicas move. */
+  /** Every second time, kills and restarts {@code node} during the change. */
   private void runWithOptionalCrash(LocalNode node, RunAction change) throws Exception {
     Future<?> thread = run.startThread("verify-membership", change);
     if (random.nextBoolean()) {

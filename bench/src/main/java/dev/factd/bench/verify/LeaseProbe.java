@@ -13,7 +13,6 @@ import io.grpc.ManagedChannelBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +35,7 @@ final class LeaseProbe {
     INVALIDATED_FACT
   }
 
-  private final Consumer<Violation> violations;
   private final AtomicInteger rejectionCount = new AtomicInteger();
-
-  LeaseProbe(Consumer<Violation> violations) {
-    this.violations = violations;
-  }
 
   int getRejectionCount() {
     return rejectionCount.get();
@@ -64,7 +58,7 @@ final class LeaseProbe {
             // The idle worker has the current version, without which no repair would start.
             try (RawWorker _ = new RawWorker(channels, createHello(null), 0, key);
                 RawWorker worker = new RawWorker(channels, createHello(defect), 1, key)) {
-              sendCommit(client, worker, defect);
+              sendCommit(run, client, worker, defect);
             }
             client.deleteFact(key);
           }
@@ -88,7 +82,7 @@ final class LeaseProbe {
     return hello.build();
   }
 
-  private void sendCommit(FactdClient client, RawWorker worker, Defect defect)
+  private void sendCommit(Run run, FactdClient client, RawWorker worker, Defect defect)
       throws InterruptedException {
     RawWorker.Claim claim = worker.pollClaim(RESPONSE_TIMEOUT);
     if (claim == null) {
@@ -108,11 +102,13 @@ final class LeaseProbe {
     long term = defect == Defect.EARLIER_TERM ? claim.term() - 1 : claim.term();
     Outcome outcome = worker.sendCommit(claim, term, RESPONSE_TIMEOUT);
     if (outcome == Outcome.OUTCOME_ACCEPTED) {
-      violations.accept(
-          new Violation(
-              Rule.P3_COMMIT,
-              claim.lease().getKey(),
-              "node " + claim.streamIndex() + " accepted a commit despite " + defect));
+      run.getMeasurements()
+          .violations
+          .add(
+              new Violation(
+                  Rule.P3_COMMIT,
+                  claim.lease().getKey(),
+                  "node " + claim.streamIndex() + " accepted a commit despite " + defect));
     } else if (outcome != null) {
       rejectionCount.incrementAndGet();
     }

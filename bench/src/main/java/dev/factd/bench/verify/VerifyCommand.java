@@ -26,10 +26,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -128,8 +126,8 @@ public final class VerifyCommand implements Callable<Integer> {
       options.workDirectory = workDirectory;
     }
     FaultScheduler scheduler = new FaultScheduler(faultTypes);
-    Queue<Violation> violations = new ConcurrentLinkedQueue<>();
-    LeaseProbe leaseProbe = new LeaseProbe(violations::add);
+
+    LeaseProbe leaseProbe = new LeaseProbe();
     List<RunAction> actions =
         List.of(
             leaseProbe::sendCommits,
@@ -144,7 +142,7 @@ public final class VerifyCommand implements Callable<Integer> {
       output.flush();
       return 1;
     }
-    violations.forEach(report::addViolation);
+
     report.json().put("rejected_probe_commit_count", leaseProbe.getRejectionCount());
     ArrayNode lastingFaults = report.json().putArray("lasting_faults");
     scheduler.getLastingFaults().forEach(type -> lastingFaults.add(type.toString()));

@@ -6,6 +6,7 @@ import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.Fault;
 import dev.factd.checker.history.Event.FaultKind;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class BlockedRecoveriesTest {
@@ -27,5 +28,12 @@ class BlockedRecoveriesTest {
     assertThat(BlockedRecoveries.listWindows(List.of(LOSS, PAUSE), voters)).isEmpty();
     assertThat(BlockedRecoveries.listWindows(List.of(LOSS, PAUSE, partition), voters))
         .containsExactly(new Fault(FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, 20, 30));
+  }
+
+  @Test
+  void aVoterThatMayHaveBeenDemotedBlocksNothing() {
+    Fault longPause = new Fault(FaultKind.NODE_PAUSE, 1, -TimeUnit.SECONDS.toNanos(8), 50);
+
+    assertThat(BlockedRecoveries.listWindows(List.of(LOSS, longPause), List.of(0, 1, 2))).isEmpty();
   }
 }
