@@ -1,5 +1,7 @@
 # Batching, hedging and prefetch in the SDKs
 
+[sdk-calls.md](sdk-calls.md) describes what has replaced the sweep, the three retry mechanisms and the absent hedge budget.
+
 ## Problem
 
 Users make single-key calls and write functions of a few milliseconds. The targets are 3 million lookups a second, a gap

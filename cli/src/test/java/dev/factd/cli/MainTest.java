@@ -25,6 +25,9 @@ class MainTest {
           lokup a                                 | Did you mean: factd lookup
           cluster                                 | Missing required subcommand
           lookup a --wait 5                       | not a duration with a unit
+          verify --duration 2days                 | not a duration with a unit
+          verify --duration 120s --seed x         | --seed
+          server --sweep-interval-ms 1m --shards x | --shards
           get a --endpoints 127.0.0.1             | must be host:port
           get a --token-file absent.token         | absent.token: no such file
           get a --timeout 0                       | --timeout must be from 1ms to 24h

@@ -19,7 +19,8 @@ import java.util.function.Function;
  * while few sends are unanswered, and otherwise collect until the next response.
  */
 final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
-  private static final int MAX_WINDOW_SIZE = 8192;
+  /** Allows 200,000 lookups a second at a latency of 160 ms. */
+  private static final int MAX_WINDOW_SIZE = 32_768;
 
   /** Above 1, so that a single lookup that waits for a repair delays no other. */
   private static final int MAX_UNANSWERED_SEND_COUNT = 2;

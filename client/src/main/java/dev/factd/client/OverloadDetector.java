@@ -40,6 +40,13 @@ final class OverloadDetector {
     }
   }
 
+  /** The limit of unfinished calls has refused one, so the delay cannot grow any further. */
+  void recordFullQueue(long nowNanos) {
+    if (congestedNanos > MAX_BURST_NANOS) {
+      overloadEndNanos = nowNanos + MAX_BURST_NANOS;
+    }
+  }
+
   /** Returns whether to refuse a new call while the oldest unsent one has {@code delayNanos}. */
   boolean shedCall(long delayNanos, long nowNanos) {
     boolean isExcess = nowNanos - overloadEndNanos < 0 && delayNanos > TARGET_DELAY_NANOS;

@@ -165,6 +165,7 @@ final class PendingCalls<R, C extends Call<R>> {
     if (admittedCount - knownFinishedCount >= maxPendingCount) {
       knownFinishedCount = finishedCount.get();
       if (admittedCount - knownFinishedCount >= maxPendingCount) {
+        overload.recordFullQueue(nowNanos);
         return new RetryableException(
             ErrorCode.ERROR_CODE_OVERLOADED,
             "unfinished calls exceed maxPendingCount " + maxPendingCount);

@@ -38,4 +38,11 @@ class OverloadDetectorTest {
     assertThat(runQueue(1_000, 5, 1)).isFalse();
     assertThat(runQueue(100, 5, 30)).isFalse();
   }
+
+  @Test
+  void standingQueueAtItsLimitIsAnOverload() {
+    runQueue(1_100, 5, 500);
+    detector.recordFullQueue(nowNanos);
+    assertThat(runQueue(5, 5, 500)).isTrue();
+  }
 }

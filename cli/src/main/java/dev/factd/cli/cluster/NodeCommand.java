@@ -5,6 +5,7 @@ import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
+import dev.factd.client.NodeReport;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
@@ -13,6 +14,8 @@ import dev.factd.server.http.ProtoJson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +63,22 @@ public final class NodeCommand {
     }
   }
 
-  abstract static class ChangeCommand extends ClientCommand {
+  /** A command that ends by printing the nodes. */
+  abstract static class TableCommand extends ClientCommand {
+    final void printNodes(FactdClient client, Topology topology) {
+      Map<Integer, String> releasesById = new TreeMap<>();
+      for (NodeReport report : client.getNodeStatuses()) {
+        if (report.status() != null) {
+          releasesById.put(report.node().getId(), report.status().getRelease());
+        }
+      }
+      Map<String, Object> json = ProtoJson.toObject(topology);
+      json.put("releases", releasesById);
+      printResult(formatNodes(topology, releasesById), () -> json);
+    }
+  }
+
+  abstract static class ChangeCommand extends TableCommand {
     @Option(names = "--no-wait", description = "Return before the replicas have moved.")
     private boolean isWaitSkipped;
 
@@ -73,7 +91,7 @@ public final class NodeCommand {
           isWaitSkipped
               ? accepted
               : waitUntilBalanced(client, accepted, new Poller(null, this::printDiagnostic));
-      printResult(formatNodes(topology), () -> ProtoJson.toObject(topology));
+      printNodes(client, topology);
       return ExitStatus.OK;
     }
   }
@@ -119,12 +137,14 @@ public final class NodeCommand {
     }
   }
 
-  @Command(name = "list", description = "List the nodes with their labels and replica counts.")
-  static final class ListCommand extends ClientCommand {
+  @Command(
+      name = "list",
+      description = "List the nodes with their labels, replica counts and releases.")
+  static final class ListCommand extends TableCommand {
     @Override
     protected int execute(FactdClient client) {
       Topology topology = client.getTopology();
-      printResult(formatNodes(topology), () -> ProtoJson.toObject(topology));
+      printNodes(client, topology);
       return ExitStatus.OK;
     }
   }
@@ -133,7 +153,7 @@ public final class NodeCommand {
       name = "wait",
       description =
           "Wait until every node is ready and no replica moves. --timeout limits the whole wait.")
-  static final class WaitCommand extends ClientCommand {
+  static final class WaitCommand extends TableCommand {
     private final long startNanos = System.nanoTime();
 
     @Override
@@ -148,7 +168,7 @@ public final class NodeCommand {
         poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
       }
       Topology balanced = waitUntilBalanced(client, client.getTopology(), poller);
-      printResult(formatNodes(balanced), () -> ProtoJson.toObject(balanced));
+      printNodes(client, balanced);
       return ExitStatus.OK;
     }
   }
@@ -211,9 +231,11 @@ public final class NodeCommand {
         .toList();
   }
 
-  private static String formatNodes(Topology topology) {
+  private static String formatNodes(Topology topology, Map<Integer, String> releasesById) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "ZONE", "MACHINE", "ROOT", "REPLICAS", "LEADS", "STATE"));
+    rows.add(
+        List.of(
+            "NODE", "ADDRESS", "ZONE", "MACHINE", "ROOT", "REPLICAS", "LEADS", "STATE", "RELEASE"));
     for (NodeInfo node : topology.getNodesList()) {
       int id = node.getId();
       rows.add(
@@ -225,7 +247,8 @@ public final class NodeCommand {
               topology.getRootVotersList().contains(id) ? "voter" : "learner",
               countShards(topology, shard -> shard.getReplicasList().contains(id)),
               countShards(topology, shard -> shard.hasLeader() && shard.getLeader() == id),
-              topology.getLeavingNodesList().contains(id) ? "leaving" : "member"));
+              topology.getLeavingNodesList().contains(id) ? "leaving" : "member",
+              releasesById.getOrDefault(id, "unreachable")));
     }
     return Text.formatTable(rows);
   }

@@ -8,6 +8,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.Release;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,7 @@ final class StatusReader {
                   NodeStatus.newBuilder()
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
+                      .setRelease(Release.VERSION)
                       .setDegradation(member.health.getReport().getDegradation())
                       .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)

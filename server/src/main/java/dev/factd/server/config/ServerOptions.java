@@ -106,7 +106,8 @@ public final class ServerOptions {
 
   @Option(
       names = "--sweep-interval-ms",
-      paramLabel = "N",
+      paramLabel = "DURATION",
+      converter = MillisConverter.class,
       defaultValue = "" + NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
       description = "How often tombstones are dropped. Default: 60000.")
   long sweepIntervalMillis;
@@ -126,7 +127,8 @@ public final class ServerOptions {
 
   @Option(
       names = "--dead-node-timeout-ms",
-      paramLabel = "N",
+      paramLabel = "DURATION",
+      converter = MillisConverter.class,
       defaultValue = "" + NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
       description = "A node's replicas are rebuilt elsewhere after this silence. Default: 600000.")
   long deadNodeTimeoutMillis;

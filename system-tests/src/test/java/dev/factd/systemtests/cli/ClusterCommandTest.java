@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.factd.cli.common.ExitStatus;
+import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.PortReservation;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -52,6 +53,28 @@ class ClusterCommandTest {
       } finally {
         runFactd("cluster", "stop", directoryOption);
       }
+    }
+  }
+
+  @Test
+  void nodeWaitEndsAtItsTimeoutAndNamesTheMissingNode(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .addServerArguments("--shards=1")
+            .startAndWait(Duration.ofMinutes(2))) {
+      cluster.getNode(2).kill();
+      String endpoints = "--endpoints=" + cluster.getNode(0).getEndpoint();
+
+      // On a busy machine, so short a timeout can also end the first request.
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          runFactd("node", "wait", "--timeout=1s", endpoints)
+                              .assertStatus(ExitStatus.UNAVAILABLE)
+                              .error())
+                      .contains("--timeout has passed. Waiting for nodes [2]"));
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.protocol.Release;
 import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +75,15 @@ class CommandsTest {
         .isEqualTo("{\"key\":\"e/a\",\"version\":0}\n");
     runOk("hold set e/ 200ms");
     runOk("hold remove e/");
+  }
+
+  @Test
+  void listsTheReleaseOfEachNode() throws IOException {
+    assertThat(runOk("node list").output().lines().skip(1))
+        .hasSize(3)
+        .allMatch(line -> line.strip().endsWith(Release.VERSION));
+    assertThat(runOk("node list --json").parseJson().at("/releases/2").asText())
+        .isEqualTo(Release.VERSION);
   }
 
   @Test
