@@ -72,6 +72,8 @@ public final class FakeCluster implements AutoCloseable {
   /** How long a node takes for an evidence read, by node id. */
   public final Map<Integer, Duration> readDelays = new ConcurrentHashMap<>();
 
+  volatile List<Integer> slowIds = List.of();
+
   public volatile int leaderId;
   public volatile long leaderTerm;
   public volatile long revision = 100;
@@ -185,6 +187,7 @@ public final class FakeCluster implements AutoCloseable {
           .setNodeId(SERVING_ID.get())
           .addAllNodes(members)
           .setRootLeader(leaderId)
+          .addAllSlowNodes(slowIds)
           .setRevision(revision)
           .addShards(
               ShardInfo.newBuilder()

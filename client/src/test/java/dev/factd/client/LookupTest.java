@@ -243,6 +243,10 @@ class LookupTest extends ClientTestBase {
     int slowId = (int) client.lookup("key").getVersion();
     cluster.readDelays.put(slowId, Duration.ofMillis(500));
 
+    assertLookupsLeaveNode(client, slowId);
+  }
+
+  private static void assertLookupsLeaveNode(FactdClient client, int slowId) {
     int consecutiveCount = 0;
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(50).toNanos();
     while (consecutiveCount < 300 && System.nanoTime() - deadlineNanos < 0) {
@@ -250,6 +254,16 @@ class LookupTest extends ClientTestBase {
     }
 
     assertThat(consecutiveCount).as("consecutive lookups on other nodes").isEqualTo(300);
+  }
+
+  @Test
+  void lookupsLeaveANodeThatTheClusterReportsAsSlow() {
+    cluster.lookups.setHandler(LookupTest::answerLookups);
+    FactdClient client = connectClient();
+    int slowId = (int) client.lookup("key").getVersion();
+    cluster.slowIds = List.of(slowId);
+
+    assertLookupsLeaveNode(client, slowId);
   }
 
   @Test

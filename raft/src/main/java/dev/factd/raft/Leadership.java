@@ -94,10 +94,12 @@ final class Leadership {
     }
   }
 
+  /** A transfer to a node that does not answer would stop appends for the election timeout. */
   void transferTo(int voter) {
     long term = node.readState().term();
     if (voter != nodeId
         && channel.isConnected(voter)
+        && !channel.isSilent(voter)
         && node.transferLeadershipTo(Peers.toPeerId(voter)).isOk()) {
       // SOFAJRaft drops entries during a transfer, and accepts later ones if it fails.
       synchronized (this) {

@@ -192,6 +192,21 @@ class ReplicationTest {
   }
 
   @Test
+  void leaderStartsNoTransferToASilentNode() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.moveLeadership(0);
+      cluster.waitForConvergence();
+      cluster.isolateNode(2);
+      await().until(() -> cluster.getNode(0).node().transport.isSilent(2));
+
+      cluster.getNode(0).group().transferLeadership(2);
+
+      assertRemainsTrue(() -> cluster.getState(0).isLeader);
+    }
+  }
+
+  @Test
   void isolatedFollowerDoesNotDeposeTheLeader() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.startVoters();

@@ -27,6 +27,9 @@ public final class RouteTable {
   /** A path is replaced by one that has answered a probe this many ticks newer. */
   private static final int MIN_LEAD_TICKS = 3;
 
+  /** The same for replacing a relay. All paths to a peer with packet loss stall in turn. */
+  private static final int MIN_RELAY_LEAD_TICKS = 10;
+
   /** The direct link is used again after it has kept up with the relay for this long. */
   private static final int RECOVERY_TICKS = 20;
 
@@ -150,7 +153,8 @@ public final class RouteTable {
       answeredTicks.values().removeIf(tick -> tick < firstProbeTick);
       answeredTicks.forEach(
           (hopId, tick) -> {
-            if (tick - getAnsweredTick(nextHopId) >= MIN_LEAD_TICKS) {
+            if (tick - getAnsweredTick(nextHopId)
+                >= (isRelayed() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
               setNextHop(hopId);
             }
           });

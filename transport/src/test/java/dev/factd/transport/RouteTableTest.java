@@ -68,7 +68,7 @@ final class RouteTableTest {
     runTicks(10);
     int relayId = tables.get(0).selectNextHop(1);
     isLinkBroken = isLinkBroken.or((senderId, _) -> senderId == relayId);
-    runTicks(4);
+    runTicks(11);
 
     assertThat(runTicks(100)).isZero();
   }

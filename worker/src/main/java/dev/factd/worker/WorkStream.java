@@ -21,8 +21,8 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   /** With the dispatcher's tick, this keeps the gap between messages under 100 ms. */
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
-  /** Half of the election timeout. */
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** The silence after which the followers of a leader start an election. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int RESULT_OVERHEAD_BYTES = 64;
 

@@ -337,6 +337,7 @@ public final class Cluster {
             .toList();
     // A node that is not a member, or not yet, can still describe itself.
     boolean hasMember = members.stream().anyMatch(NodeConnection::isDirect);
+    selector.setSlowNodeIds(getTopology().getSlowNodesList());
     selector.updateNodes(
         hasMember ? members : List.copyOf(nodesById.values()), topology.getShardsList());
     notifyChange();

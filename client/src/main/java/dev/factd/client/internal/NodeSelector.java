@@ -39,6 +39,7 @@ public final class NodeSelector {
   private List<NodeConnection> nodes = List.of();
 
   private int probeIndex;
+  private List<Integer> slowNodeIds = List.of();
 
   NodeSelector() {}
 
@@ -75,7 +76,8 @@ public final class NodeSelector {
     // too.
     double requiredShare = bestShare * ThreadLocalRandom.current().nextDouble();
     rankedNodes.sort(
-        Comparator.comparing(node -> node.getHealth().getShare(nowNanos) < requiredShare));
+        Comparator.comparing((NodeConnection node) -> slowNodeIds.contains(node.getId()))
+            .thenComparing(node -> node.getHealth().getShare(nowNanos) < requiredShare));
     return rankedNodes;
   }
 
@@ -91,6 +93,14 @@ public final class NodeSelector {
       }
     }
     return rankedNodes.get(0);
+  }
+
+  /**
+   * Ranks the nodes that the cluster reports as slow last, also after those that this client finds
+   * slow.
+   */
+  void setSlowNodeIds(List<Integer> nodeIds) {
+    slowNodeIds = nodeIds;
   }
 
   /** Orders the nodes by greedy set cover, if they or their replicas have changed. */

@@ -47,6 +47,7 @@ final class StatusReader {
             .setTargetShardCount(layout.getTargetShardCount())
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
+            .addAllSlowNodes(member.directory.listSlowNodeIds())
             .addAllLeavingNodes(layout.getLeavingNodesList())
             .setIsRebalancing(member.controller.isRebalancing(layout))
             .setRevision(member.getEvidence().getRevision());

@@ -95,6 +95,18 @@ public final class LeaderDirectory {
     return peers.keySet().stream().sorted().toList();
   }
 
+  /** Returns the nodes that are degraded because they respond slowly, in ascending order. */
+  public List<Integer> listSlowNodeIds() {
+    return peers.entrySet().stream()
+        .filter(
+            peer ->
+                peer.getValue().heartbeat.getHealth().getDegradation()
+                    == Degradation.DEGRADATION_SLOW_RESPONSES)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   /** Returns the reports of the ready nodes. */
   public List<HealthReport> listHealthReports() {
     return peers.values().stream()

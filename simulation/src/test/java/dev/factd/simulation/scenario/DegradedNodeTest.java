@@ -47,6 +47,7 @@ class DegradedNodeTest {
       assertThat(context.getReplica(0, SHARD_GROUP).isLeader()).isFalse();
       assertThat(context.getStatus(0).getDegradation())
           .isEqualTo(Degradation.DEGRADATION_SLOW_RESPONSES);
+      assertThat(context.getStatus(1).getTopology().getSlowNodesList()).containsExactly(0);
       context.waitUntil(context.getReplica(0, SHARD_GROUP)::isLeader);
     }
   }
