@@ -12,9 +12,8 @@ with the number of subscriptions. They were fixed together, so the gain of each 
 | Each log entry and each acknowledgement sent everything to every subscription, in one task. | Subscriptions are served round-robin: 8 sends in a task and 64 in 10 ms. A send merges the batches that have accumulated. |
 | Each cursor searched all subscriptions for the slowest, on every replica. | Subscriptions are sorted by cursor. |
 
-Afterwards, on three nodes with 2 GiB heaps and a machine that other processes kept very busy, the storm took 4.5 to 6.0 s without
-subscriptions, 7.9 s with 100 and 5.4 s with 1,000, in one run each and with no election. The last of the 250 million notices
-was acknowledged about 19 s after the storm.
+Afterwards, in one run on three nodes with 2 GiB heaps, the storm finished with 100 and with 1,000 subscriptions, with no
+election, and all 250 million notices were acknowledged. Other processes kept the machine busy, so the run gives no times.
 
 ## Stalled consumers
 
