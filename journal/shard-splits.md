@@ -46,7 +46,7 @@ Only the last option of each table was built. The others were rejected by reason
 
 ## Checks
 
-5,000 simulation seeds with splits pass. On real processes, a cluster grew from 3 nodes and 9 shards to 6 nodes and 36 shards, while the 0.3.0 SDK ran storms, scans, a worker and a
+5,000 simulation seeds with splits pass. On real processes, a cluster grew from 3 nodes and 9 shards to 24 nodes and 72 shards on one machine, with 9 replicas and 3 preferred leaders on each, while the 0.3.0 SDK ran storms, scans, a worker and a
 consumer on 20,000 facts, with no wrong value, missing fact or missing notice.
 
 Not measured: the pause for a large shard, and throughput on separate machines against a cluster founded at that size.

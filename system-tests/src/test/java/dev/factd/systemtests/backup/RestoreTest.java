@@ -158,8 +158,14 @@ class RestoreTest {
   }
 
   private static void assertSameResults(List<LookupResult> actual, List<LookupResult> expected) {
-    assertThat(actual.stream().map(result -> result.toBuilder().clearId().clearNodeId().build()).toList())
-        .isEqualTo(expected.stream().map(result -> result.toBuilder().clearId().clearNodeId().build()).toList());
+    assertThat(
+            actual.stream()
+                .map(result -> result.toBuilder().clearId().clearNodeId().build())
+                .toList())
+        .isEqualTo(
+            expected.stream()
+                .map(result -> result.toBuilder().clearId().clearNodeId().build())
+                .toList());
   }
 
   private static WriteRequest createWrite(long baseRevision) {
