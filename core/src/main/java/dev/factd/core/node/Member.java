@@ -63,6 +63,7 @@ final class Member implements ShardHost, RootListener {
   private final Environment environment;
   private final FailureDetector failureDetector;
   private final ReplicaManager replicas;
+  private final VoterStatus voterStatus;
   private volatile ClusterLayout layout;
   private volatile ShardMap shardMap;
   private volatile boolean isRemoved;
@@ -98,6 +99,7 @@ final class Member implements ShardHost, RootListener {
     this.memoryLimits = new MemoryLimits(loop, root.getTable());
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
+    this.voterStatus = new VoterStatus(config.nodeId(), directory);
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
@@ -164,7 +166,10 @@ final class Member implements ShardHost, RootListener {
 
   /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */
   boolean isReady() {
-    return isServing() && !isStopping && replicas.hasCaughtUp() && !replicas.isDemoted();
+    return isServing()
+        && !isStopping
+        && replicas.hasCaughtUp()
+        && voterStatus.isConfirmed(loop.getNanoTime());
   }
 
   private void tick() {
@@ -183,6 +188,9 @@ final class Member implements ShardHost, RootListener {
         && root.getLayout().getGeneration() >= layout.getGeneration()) {
       hasOpenedShards = true;
       adoptLayout(root.getLayout());
+    }
+    if (isServing()) {
+      voterStatus.update(layout, loop.getNanoTime());
     }
     if (!getBarrier().isHealthy()) {
       failureDetector.resetTimeouts();

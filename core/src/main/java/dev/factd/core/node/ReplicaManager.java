@@ -88,33 +88,12 @@ final class ReplicaManager {
   boolean hasCaughtUp() {
     ClusterLayout layout = layoutSupplier.get();
     for (int shard = 0; shard < Layouts.getShardMap(layout).shardCount(); shard++) {
-      if (isPermanentReplica(layout.getShards(shard)) && host.getLocalStore(shard) == null) {
+      if (Layouts.isPermanentReplica(layout.getShards(shard), nodeId)
+          && host.getLocalStore(shard) == null) {
         return false;
       }
     }
     return true;
-  }
-
-  /** Returns whether a group's leader reports voters without this node, though it should vote. */
-  boolean isDemoted() {
-    ClusterLayout layout = layoutSupplier.get();
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      if (isPermanentReplica(layout.getShards(shard))
-          && lacksVote(LeaderDirectory.getGroupId(shard))) {
-        return true;
-      }
-    }
-    return layout.getVotersList().contains(nodeId) && lacksVote(LeaderDirectory.ROOT_GROUP);
-  }
-
-  private boolean isPermanentReplica(Placement placement) {
-    return placement.getReplicasList().contains(nodeId)
-        && Layouts.getDesiredReplicas(placement).contains(nodeId);
-  }
-
-  private boolean lacksVote(int groupId) {
-    Leadership leadership = directory.getLeadership(groupId);
-    return leadership != null && !leadership.getVotersList().contains(nodeId);
   }
 
   /** Takes the next step of each move, demotion and promotion in a shard that this node leads. */

@@ -70,6 +70,12 @@ public final class Layouts {
     return isMoving(placement) ? placement.getTargetList() : placement.getReplicasList();
   }
 
+  /** Returns whether the node has a replica both before and after the shard's move, if any. */
+  public static boolean isPermanentReplica(Placement placement, int nodeId) {
+    return placement.getReplicasList().contains(nodeId)
+        && getDesiredReplicas(placement).contains(nodeId);
+  }
+
   /** Returns the nodes that must keep a replica open, because each may be or become a voter. */
   public static List<Integer> listHosts(Placement placement) {
     return Stream.of(

@@ -1,5 +1,6 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
@@ -66,6 +67,17 @@ class DemotionTest {
       context.cluster.crashNode(0);
       context.cluster.crashNode(1);
       assertWaitsForNodeZero(context);
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  @SeededTest
+  void pausedNodeIsReadyOnlyOnceItIsPromotedAgain(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.getNode(2).getProcess().pause(9 * SECOND);
+      context.runFor(8_990);
+      assertVoters(context, 0, 1);
+      startAndWaitUntilReady(context, 2);
       assertVoters(context, 0, 1, 2);
     }
   }
