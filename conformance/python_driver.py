@@ -1,0 +1,157 @@
+"""Exposes the Python SDK to the conformance suite. README.md describes the protocol."""
+
+import json
+import sys
+import time
+from contextlib import suppress
+from dataclasses import replace
+
+from factd import (
+    Client,
+    ClientOptions,
+    Definition,
+    FactContext,
+    FactdError,
+    FactStatus,
+    Function,
+    LookupResult,
+    NoticeBatch,
+    Worker,
+    WriteOutcome,
+)
+
+
+class Operations:
+    """Each public method is one operation of the protocol."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._options = replace(ClientOptions.from_environment(), timeout_s=timeout_s)
+        self._client = Client(self._options)
+        self._notices: list[str] = []
+        self._started_keys: list[str] = []
+
+    def put(self, key: str, value: str) -> int:
+        return self._client.put(key, value.encode()).revision
+
+    def compare_and_set(self, key: str, version: int, value: str) -> bool:
+        return self._client.compare_and_set(key, version, value.encode()).outcome == WriteOutcome.WRITE_OUTCOME_APPLIED
+
+    def delete(self, key: str) -> None:
+        self._client.delete(key)
+
+    def get(self, key: str) -> str | None:
+        record = self._client.get(key)
+        return record.value.decode() if record.version else None
+
+    def scan_evidence(self, prefix: str) -> dict[str, str]:
+        return {record.key: record.value.decode() for record in self._client.scan_evidence(prefix)}
+
+    def publish(self, keys: list[str], value_count: int) -> None:
+        publisher = self._client.create_publisher()
+        for value in range(1, value_count + 1):
+            for key in keys:
+                publisher.publish(key, str(value).encode())
+            time.sleep(0.002)
+        publisher.flush()
+
+    def define(self, function: str, scripts: dict[str, str]) -> list[str]:
+        definitions = (
+            Definition(key=key, function=function, parameters=text.encode()) for key, text in scripts.items()
+        )
+        return list(self._client.define_all(definitions).conflicting_keys)
+
+    def lookup(self, keys: list[str], wait_s: int) -> list[str]:
+        return [format_result(result) for result in self._client.lookup_all(keys, wait_s=wait_s)]
+
+    def lookup_consistent(self, keys: list[str], wait_s: int) -> tuple[int, list[str]]:
+        response = self._client.lookup_consistent(keys, wait_s=wait_s)
+        return response.revision, [format_result(result) for result in response.results]
+
+    def scan_facts(self, prefix: str) -> list[str]:
+        return [fact.definition.key for fact in self._client.scan_facts(prefix)]
+
+    def list_dependents(self, key: str) -> list[str]:
+        return [fact.key for fact in self._client.list_dependents(key)]
+
+    def wait_for_repairs(self, revision: int, timeout_s: int) -> tuple[bool, int]:
+        progress = self._client.wait_for_repairs(revision, timeout_s)
+        return progress.is_done, progress.failed_count
+
+    def deploy_version(self, function: str, version: int) -> None:
+        self._client.set_function_version(function, version)
+
+    def start_worker(self, function: str, version: int, slots: int, timeout_s: int) -> None:
+        self._worker = Worker([Function(function, self._run_script, version, timeout_s)], self._options, slots=slots)
+
+    def close_worker(self) -> None:
+        self._worker.close()
+
+    def get_started_keys(self) -> list[str]:
+        return list(self._started_keys)
+
+    def subscribe(self, name: str, prefix: str) -> None:
+        self._client.subscribe(name, prefix, include_values=True)
+
+    def unsubscribe(self, name: str) -> None:
+        self._client.unsubscribe(name)
+
+    def start_consumer(self, name: str, should_fail: bool) -> None:
+        def handle_batch(batch: NoticeBatch) -> None:
+            for notice in batch.notices:
+                if should_fail:
+                    raise RuntimeError("the handler failed")
+                self._notices.append(f"{notice.key}={notice.value.decode()}")
+
+        self._consumer = self._client.consume(name, handle_batch)
+
+    def wait_for_consumer(self) -> None:
+        self._consumer.wait_for_termination()
+
+    def get_notices(self) -> list[str]:
+        return list(self._notices)
+
+    def _run_script(self, context: FactContext) -> bytes:
+        self._started_keys.append(context.key)
+        return b"".join(run_step(context, step) for step in context.parameters.decode().split())
+
+
+def run_step(context: FactContext, step: str) -> bytes:
+    match step.split(":", 1):
+        case ["evidence", key]:
+            return context.read_evidence(key) or b"-"
+        case ["fact", key]:
+            return context.read_fact(key)
+        case ["run", key]:
+            return run_step(context, run_step(context, f"evidence:{key}").decode())
+        case ["catch", inner_step]:
+            with suppress(BaseException):
+                return run_step(context, inner_step)
+            return b"caught"
+        case ["sleep", milliseconds]:
+            time.sleep(int(milliseconds) / 1000)
+            return b""
+        case ["pad", byte_count]:
+            return b"x" * int(byte_count)
+        case _:
+            raise RuntimeError("outer failure") from ValueError("inner failure")
+
+
+def format_result(result: LookupResult) -> str:
+    return (
+        f"{FactStatus.Name(result.status).removeprefix('FACT_STATUS_')} {result.value.decode()}{result.message}".strip()
+    )
+
+
+def main() -> None:
+    operations = Operations(float(sys.argv[1]))
+    for line in sys.stdin:
+        name, *arguments = json.loads(line)
+        try:
+            reply = {"result": getattr(operations, name)(*arguments)}
+        except (FactdError, RuntimeError) as error:
+            reply = {"error": f"{type(error).__name__}: {error}"}
+        print(json.dumps(reply), flush=True)
+
+
+if __name__ == "__main__":
+    main()

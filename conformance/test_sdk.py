@@ -1,0 +1,224 @@
+"""The behavior that every SDK must have."""
+
+import re
+import signal
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+from harness import TIMEOUT_S, Cluster, Driver, DriverError, SingleTargetProxy, run_factd, wait_until
+
+MAX_VALUE_BYTES = 1 << 20
+
+
+def start_worker(sdk: Driver, function: str, *, version: int = 1, slots: int = 4, timeout_s: int = 300) -> None:
+    sdk.call("start_worker", function, version, slots, timeout_s)
+
+
+def look_up(sdk: Driver, key: str) -> str:
+    return str(sdk.call("lookup", [key], TIMEOUT_S)[0])
+
+
+def start_pipeline(sdk: Driver, name: str) -> Callable[[str], None]:
+    """Start a worker and a consumer for facts on every shard. Return a check that a new value reaches them all."""
+    keys = [f"{name}/{index}" for index in range(100)]
+    sdk.call("subscribe", name, name)
+    sdk.call("start_consumer", name, False)
+    start_worker(sdk, name)
+    sdk.call("define", name, dict.fromkeys(keys, f"evidence:{name}"))
+
+    def assert_change_propagates(value: str) -> None:
+        sdk.call("put", name, value)
+        assert sdk.call("lookup", keys, TIMEOUT_S) == [f"VALID {value}"] * len(keys)
+        wait_until(lambda: {f"{key}={value}" for key in keys} <= set(sdk.call("get_notices")))
+
+    return assert_change_propagates
+
+
+def test_evidence_is_written_read_and_deleted(sdk: Driver, name: str) -> None:
+    assert sdk.call("get", name) is None
+    version = sdk.call("put", name, "café")
+    assert not sdk.call("compare_and_set", name, 0, "refused")
+    assert sdk.call("get", name) == "café"
+    assert sdk.call("compare_and_set", name, version, "")
+    assert sdk.call("get", name) == ""
+    sdk.call("delete", name)
+    assert sdk.call("get", name) is None
+    for operation, *arguments in [
+        ("put", "", "1"),
+        ("put", name, "x" * (MAX_VALUE_BYTES + 1)),
+        ("lookup", ["k" * 1025], 0),
+    ]:
+        with pytest.raises(DriverError, match=r"^Permanent"):
+            sdk.call(str(operation), *arguments)
+
+
+def test_publisher_leaves_the_last_value_of_each_key(sdk: Driver, name: str) -> None:
+    keys = [f"{name}/{index}" for index in range(300)]
+    sdk.call("publish", keys, 30)
+    assert sdk.call("scan_evidence", name) == dict.fromkeys(keys, "30")
+
+
+def test_bulk_calls_exceed_the_limit_of_one_request(sdk: Driver, name: str) -> None:
+    keys = [f"{name}/{index:05}" for index in range(17_000)]
+    assert sdk.call("define", name, dict.fromkeys(keys, "")) == []
+    assert sdk.call("define", name, {keys[0]: "", keys[1]: "pad:1"}) == [keys[1]]
+    statuses = [result.split()[0] for result in sdk.call("lookup", [*keys, name], 0)]
+    assert statuses == ["STALE"] * len(keys) + ["NOT_FOUND"]
+    assert sorted(sdk.call("scan_facts", name)) == keys
+
+
+def test_lookup_results_exceed_the_limit_of_one_message(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name)
+    sdk.call("define", name, {name: f"pad:{MAX_VALUE_BYTES}"})
+    assert [len(result) for result in sdk.call("lookup", [name] * 70, TIMEOUT_S)] == [
+        len("VALID ") + MAX_VALUE_BYTES
+    ] * 70
+
+
+def test_fact_depends_on_exactly_what_its_last_run_read(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name)
+    sdk.call("put", f"{name}/rule", f"evidence:{name}/a")
+    sdk.call("define", name, {name: f"run:{name}/rule"})
+    assert look_up(sdk, name) == "VALID -"
+    sdk.call("put", f"{name}/a", "1")
+    assert look_up(sdk, name) == "VALID 1"
+    sdk.call("put", f"{name}/b", "2")
+    sdk.call("put", f"{name}/rule", f"evidence:{name}/b")
+    assert look_up(sdk, name) == "VALID 2"
+    assert sdk.call("list_dependents", f"{name}/a") == []
+    assert sdk.call("list_dependents", f"{name}/b") == [name]
+
+
+def test_run_that_catches_the_end_of_its_lease_does_not_commit(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name, slots=1)
+    sdk.call("define", name, {name: f"catch:fact:{name}/input"})
+    wait_until(lambda: name in sdk.call("get_started_keys"))
+    # With one slot, this fact commits only after the first run has ended.
+    sdk.call("define", name, {f"{name}/other": "pad:1"})
+    assert look_up(sdk, f"{name}/other") == "VALID x"
+    sdk.call("define", name, {f"{name}/input": "pad:2"})
+    assert look_up(sdk, name) == "VALID xx"
+
+
+def test_failures_keep_their_causes_and_are_counted(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name)
+    sdk.call("put", name, "pad:1")
+    keys = [f"{name}/copy", f"{name}/run"]
+    sdk.call("define", name, {keys[0]: f"evidence:{name}", keys[1]: f"run:{name}", name: f"pad:{MAX_VALUE_BYTES + 1}"})
+    assert sdk.call("lookup", keys, TIMEOUT_S) == ["VALID pad:1", "VALID x"]
+    revision = sdk.call("put", name, "throw")
+    assert sdk.call("wait_for_repairs", revision, TIMEOUT_S) == [True, 1]
+    lookup_revision, (copy, failure) = sdk.call("lookup_consistent", keys, 0)
+    assert lookup_revision >= revision
+    assert copy == "VALID throw"
+    assert re.match(r"FAILED .*outer failure.*inner failure", failure, re.DOTALL)
+    wait_until(lambda: re.match(rf"FAILED .*{MAX_VALUE_BYTES}", sdk.call("lookup", [name], 0)[0]))
+
+
+def test_function_version_needs_a_worker(sdk: Driver, name: str) -> None:
+    sdk.call("define", name, {name: "pad:2"})
+    with pytest.raises(DriverError, match=r"^Permanent"):
+        sdk.call("deploy_version", name, 2)
+    start_worker(sdk, name, version=2)
+
+    def try_deployment() -> bool:
+        with suppress(DriverError):
+            sdk.call("deploy_version", name, 2)
+            return True
+        return False
+
+    wait_until(try_deployment)
+    assert look_up(sdk, name) == "VALID xx"
+
+
+def test_function_that_times_out_frees_its_slot(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name, slots=1, timeout_s=1)
+    sdk.call("define", name, {f"{name}/hung": "sleep:3600000"})
+    wait_until(lambda: f"{name}/hung" in sdk.call("get_started_keys"))
+    sdk.call("define", name, {name: "pad:1"})
+    wait_until(lambda: look_up(sdk, name) == "VALID x")
+
+
+def test_closing_a_worker_commits_its_running_function(sdk: Driver, name: str) -> None:
+    start_worker(sdk, name)
+    sdk.call("define", name, {name: "sleep:300 pad:1"})
+    wait_until(lambda: name in sdk.call("get_started_keys"))
+    sdk.call("close_worker")
+    assert sdk.call("lookup", [name], 0) == ["VALID x"]
+
+
+def test_notice_repeats_until_a_handler_returns(sdk: Driver, name: str) -> None:
+    sdk.call("subscribe", name, name)
+    start_worker(sdk, name)
+    sdk.call("define", name, {name: "pad:1"})
+    sdk.call("start_consumer", name, True)
+    with pytest.raises(DriverError, match="the handler failed"):
+        sdk.call("wait_for_consumer")
+    sdk.call("start_consumer", name, False)
+    wait_until(lambda: f"{name}=x" in sdk.call("get_notices"))
+    sdk.call("unsubscribe", name)
+    with pytest.raises(DriverError, match=r"^Permanent"):
+        sdk.call("wait_for_consumer")
+
+
+def test_token_limits_calls_to_its_role(cluster: Cluster, start_driver: Callable[..., Driver], name: str) -> None:
+    reader = start_driver(FACTD_TOKEN_FILE=cluster.get_token_file("reader"))
+    with pytest.raises(DriverError, match=r"^Permanent.*PERMISSION_DENIED"):
+        reader.call("put", name, "1")
+    with pytest.raises(DriverError, match="PERMISSION_DENIED"):
+        reader.call("publish", [name], 1)
+    assert reader.call("get", name) is None
+
+
+def test_node_is_trusted_only_once_the_ca_file_has_its_authority(
+    cluster: Cluster, start_driver: Callable[..., Driver], name: str, tmp_path: Path
+) -> None:
+    run_factd("credentials", "generate", "--nodes", "0=localhost:1:2", "--directory", tmp_path / "other")
+    ca_file = tmp_path / "other/ca.pem"
+    sdk = start_driver(timeout_s=1, FACTD_CA_FILE=str(ca_file))
+    with pytest.raises(DriverError, match=r"^Retryable"):
+        sdk.call("put", name, "1")
+    start_worker(sdk, name)
+    ca_file.write_text(Path(cluster.environment["FACTD_CA_FILE"]).read_text())
+    observer = start_driver()
+    observer.call("define", name, {name: f"evidence:{name}"})
+    assert look_up(observer, name) == "VALID -"
+
+
+def test_one_reachable_node_suffices(cluster: Cluster, start_driver: Callable[..., Driver], name: str) -> None:
+    with SingleTargetProxy(cluster.endpoints[0]) as proxy, ExitStack() as stack:
+        threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
+        stack.callback(proxy.shutdown)
+        port = proxy.server_address[1]
+        sdk = start_driver(
+            grpc_proxy=f"http://127.0.0.1:{port}",
+            no_grpc_proxy="",
+            JAVA_TOOL_OPTIONS=f"-Dhttps.proxyHost=127.0.0.1 -Dhttps.proxyPort={port} -Dhttp.nonProxyHosts=",
+        )
+        start_pipeline(sdk, name)("1")
+        assert proxy.refused_targets == set(cluster.endpoints[1:])
+
+
+# The killed node stays down, so this test is the last.
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["pause", "kill"])
+def test_every_role_survives_the_loss_of_its_only_endpoint(
+    cluster: Cluster, start_driver: Callable[..., Driver], name: str, fault: int
+) -> None:
+    sdk, observer = start_driver(FACTD_ENDPOINTS=cluster.endpoints[1]), start_driver()
+    assert_change_propagates = start_pipeline(sdk, name)
+    assert_change_propagates("1")
+    sdk.start_call("publish", [f"{name}/feed"], 300)
+    wait_until(lambda: observer.call("get", f"{name}/feed"))
+    cluster.signal_node(1, fault)
+    try:
+        sdk.read_result()
+        assert sdk.call("get", f"{name}/feed") == "300"
+        assert_change_propagates("2")
+    finally:
+        if fault == signal.SIGSTOP:
+            cluster.signal_node(1, signal.SIGCONT)
+    assert_change_propagates("3")
+    assert sdk.call("get", f"{name}/feed") == "300"

@@ -1,0 +1,255 @@
+"""The worker protocol: it queues leases for the slots, and sends their reads, results and heartbeats."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from queue import SimpleQueue
+
+from factd._limits import BATCH_BYTES
+from factd._service import Termination
+from factd._streams import Stream
+from factd.context import LeaseEnded
+from factd.errors import PermanentError
+from factd.v1.common_pb2 import InputKey
+from factd.v1.work_pb2 import (
+    Input,
+    Lease,
+    LeaseBatch,
+    Outcome,
+    ReadResponse,
+    Result,
+    ResultBatch,
+    ResultKind,
+    WorkerHello,
+    WorkRequest,
+    WorkResponse,
+)
+
+_URGENT_PRIORITY = 2
+_HEARTBEAT_INTERVAL_S = 0.075
+# If no queued lease could start for this long, the worker returns them all.
+_MAX_STALL_S = 0.1
+
+# The shard, the term and the counter.
+_LeaseId = tuple[int, int, int]
+
+
+@dataclass(eq=False)
+class _Connection:
+    """One node's stream, its leases until their outcomes, and its next request."""
+
+    stream: Stream
+    tasks: dict[_LeaseId, "Task"] = field(default_factory=dict)
+    request: WorkRequest = field(default_factory=WorkRequest)
+    result_batches: dict[tuple[int, int], ResultBatch] = field(default_factory=dict)
+    result_bytes: int = 0
+    sent_time: float = 0
+
+
+@dataclass(eq=False)
+class Task:
+    """One lease."""
+
+    connection: _Connection
+    shard: int
+    term: int
+    lease: Lease
+    priority: int
+    received_time: float
+    start_time: float | None = None
+    # The lease has a result, or is void.
+    has_ended: bool = False
+    read_responses: SimpleQueue[ReadResponse] = field(default_factory=SimpleQueue)
+
+    def end_lease(self) -> None:
+        self.has_ended = True
+        self.read_responses.put(ReadResponse())
+
+
+class Dispatcher:
+    """Thread-safe: one lock guards all state."""
+
+    def __init__(self, hello: WorkerHello, slot_count: int, termination: Termination) -> None:
+        self._hello = hello
+        self._slot_count = slot_count
+        self._termination = termination
+        self._lock = threading.Lock()
+        self._has_queued_task = threading.Condition(self._lock)
+        self._has_lease = threading.Condition(self._lock)
+        self._connections: dict[Stream, _Connection] = {}
+        self._queues: list[deque[Task]] = [deque() for _ in range(_URGENT_PRIORITY + 1)]
+        self._running_tasks: set[Task] = set()
+        self._progress_time = 0.0
+        self._is_stalled = False
+        self._is_draining = False
+
+    def on_open(self, stream: Stream) -> None:
+        with self._lock:
+            connection = self._connections[stream] = _Connection(stream, request=WorkRequest(hello=self._hello))
+            self._send_request(connection)
+
+    def on_response(self, stream: Stream, payload: bytes) -> None:
+        response = WorkResponse.FromString(payload)
+        with self._lock:
+            connection = self._connections[stream]
+            for outcomes in response.outcomes:
+                for counter in outcomes.counters:
+                    connection.tasks.pop((outcomes.shard, outcomes.term, counter), None)
+            for read in response.reads:
+                lease_id = (read.shard, read.term, read.counter)
+                if task := connection.tasks.get(lease_id):
+                    if read.outcome == Outcome.OUTCOME_ACCEPTED:
+                        task.read_responses.put(read)
+                    else:
+                        connection.tasks.pop(lease_id).end_lease()
+            for batch in response.leases:
+                self._accept_leases(connection, batch)
+            for promotion in response.promotions:
+                if task := connection.tasks.get((promotion.shard, promotion.term, promotion.counter)):
+                    self._promote_task(task)
+
+    def on_end(self, stream: Stream) -> None:
+        with self._lock:
+            for task in self._connections.pop(stream).tasks.values():
+                task.end_lease()
+            self._queues = [deque(task for task in queue if not task.has_ended) for queue in self._queues]
+
+    def on_permanent_error(self, error: PermanentError) -> None:
+        self._termination.stop_service(error)
+        self.start_draining()
+
+    def take_task(self) -> Task | None:
+        """Block until a lease can start. Return None once the worker drains."""
+        with self._lock:
+            if self._is_stalled:
+                self._is_stalled = False
+                self._send_to_all()
+            self._has_queued_task.wait_for(lambda: self._is_draining or any(self._queues))
+            if self._is_draining:
+                return None
+            task = next(queue for queue in reversed(self._queues) if queue).popleft()
+            task.start_time = self._progress_time = time.monotonic()
+            self._running_tasks.add(task)
+            return task
+
+    def fetch_inputs(self, task: Task, keys: list[InputKey], unread_indexes: list[int]) -> Sequence[Input]:
+        """Block until the node answers. Raise LeaseEnded if the lease ends first."""
+        with self._lock:
+            if task.has_ended:
+                raise LeaseEnded
+            task.connection.request.reads.add(
+                shard=task.shard, term=task.term, counter=task.lease.counter, keys=keys, unread_indexes=unread_indexes
+            )
+            self._send_request(task.connection)
+        response = task.read_responses.get()
+        if response.outcome != Outcome.OUTCOME_ACCEPTED:
+            raise LeaseEnded
+        return response.inputs
+
+    def finish_task(self, task: Task, result: Result) -> bool:
+        """Free the task's slot, and send `result` unless the lease is void. Return False if it was freed before."""
+        with self._lock:
+            if task not in self._running_tasks:
+                return False
+            self._running_tasks.remove(task)
+            if not task.has_ended:
+                self._add_result(task, result)
+                # Results can share a message while the slots have other work.
+                if (
+                    task.priority == _URGENT_PRIORITY
+                    or not any(self._queues)
+                    or task.connection.result_bytes >= BATCH_BYTES
+                ):
+                    self._send_request(task.connection)
+            return True
+
+    def wait_for_leases(self) -> None:
+        with self._lock:
+            self._has_lease.wait_for(lambda: self._is_draining or self._has_unfinished_leases())
+
+    def run_timers(self) -> list[Task]:
+        """Send the delayed results and the heartbeats, and return the running tasks."""
+        with self._lock:
+            now = time.monotonic()
+            if (
+                any(self._queues)
+                and len(self._running_tasks) == self._slot_count
+                and now - self._progress_time > _MAX_STALL_S
+            ):
+                self._is_stalled = True
+                self._release_queued_tasks()
+            for connection in self._connections.values():
+                is_heartbeat_due = connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S
+                if connection.result_batches or is_heartbeat_due:
+                    self._send_request(connection)
+            return list(self._running_tasks)
+
+    def start_draining(self) -> None:
+        """Stop the grants, return the queued leases, and let idle slots exit."""
+        with self._lock:
+            self._is_draining = True
+            self._release_queued_tasks()
+            self._has_queued_task.notify_all()
+            self._has_lease.notify_all()
+
+    def is_drained(self) -> bool:
+        with self._lock:
+            return self._is_draining and not self._has_unfinished_leases()
+
+    def _has_unfinished_leases(self) -> bool:
+        return bool(self._running_tasks) or any(connection.tasks for connection in self._connections.values())
+
+    def _accept_leases(self, connection: _Connection, batch: LeaseBatch) -> None:
+        now = time.monotonic()
+        if not any(self._queues):
+            self._progress_time = now
+        for lease in batch.leases:
+            task = Task(connection, batch.shard, batch.term, lease, min(lease.priority, _URGENT_PRIORITY), now)
+            connection.tasks[batch.shard, batch.term, lease.counter] = task
+            self._queues[task.priority].append(task)
+        if self._is_draining:
+            self._release_queued_tasks()
+        self._has_queued_task.notify(len(batch.leases))
+        self._has_lease.notify()
+
+    def _promote_task(self, task: Task) -> None:
+        if task.start_time is None and not task.has_ended:
+            self._queues[task.priority].remove(task)
+            self._queues[_URGENT_PRIORITY].append(task)
+        task.priority = _URGENT_PRIORITY
+
+    def _release_queued_tasks(self) -> None:
+        for queue in self._queues:
+            while queue:
+                self._add_result(queue.popleft(), Result(kind=ResultKind.RESULT_KIND_RELEASE))
+        self._send_to_all()
+
+    def _add_result(self, task: Task, result: Result) -> None:
+        now = time.monotonic()
+        task.end_lease()
+        result.counter = task.lease.counter
+        result.fact_id = task.lease.fact_id
+        result.compute_micros = round((now - (task.start_time or now)) * 1e6)
+        result.held_micros = round((now - task.received_time) * 1e6)
+        connection = task.connection
+        if (task.shard, task.term) not in connection.result_batches:
+            connection.result_batches[task.shard, task.term] = connection.request.results.add(
+                shard=task.shard, term=task.term
+            )
+        connection.result_batches[task.shard, task.term].results.append(result)
+        connection.result_bytes += result.ByteSize()
+
+    def _send_to_all(self) -> None:
+        for connection in self._connections.values():
+            self._send_request(connection)
+
+    def _send_request(self, connection: _Connection) -> None:
+        connection.request.slot_count = 0 if self._is_draining or self._is_stalled else self._slot_count
+        connection.request.held_lease_count = len(self._running_tasks) + sum(map(len, self._queues))
+        connection.stream.send_request(connection.request)
+        connection.request = WorkRequest()
+        connection.result_batches.clear()
+        connection.result_bytes = 0
+        connection.sent_time = time.monotonic()

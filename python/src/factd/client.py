@@ -1,0 +1,263 @@
+"""The blocking client."""
+
+import math
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack
+from typing import Self, TypeVar
+
+from google.protobuf.message import Message
+
+from factd._cluster import Call, Cluster, Response
+from factd._limits import check_value, split_into_batches
+from factd._lookups import look_up_batch
+from factd._writes import Writer
+from factd.consumer import NoticeConsumer
+from factd.errors import PermanentError
+from factd.options import ClientOptions
+from factd.publisher import Publisher
+from factd.v1.cluster_pb2 import Topology
+from factd.v1.common_pb2 import Definition, ErrorCode, InputKey, KeyKind
+from factd.v1.evidence_pb2 import (
+    Change,
+    Condition,
+    EvidenceRecord,
+    FunctionVersion,
+    GetRequest,
+    GetResponse,
+    Put,
+    ScanEvidenceRequest,
+    ScanEvidenceResponse,
+    WriteRequest,
+    WriteResponse,
+)
+from factd.v1.facts_pb2 import (
+    DefineRequest,
+    DefineResponse,
+    ExplainRequest,
+    ExplainResponse,
+    FactStatus,
+    LookupResponse,
+    LookupResult,
+    ScanFactsRequest,
+    ScanFactsResponse,
+    ScannedFact,
+)
+from factd.v1.notices_pb2 import (
+    CreateRequestIdRequest,
+    CreateRequestIdResponse,
+    NoticeBatch,
+    SubscribeRequest,
+    SubscribeResponse,
+    UnsubscribeRequest,
+    UnsubscribeResponse,
+)
+from factd.v1.repairs_pb2 import ListedFact, ListFactsRequest, ListFactsResponse, RepairProgress, WaitForRepairsRequest
+
+_REPAIR_POLL_S = 1
+
+_Page = TypeVar("_Page", ScanEvidenceResponse, ScanFactsResponse, ListFactsResponse)
+
+
+class Client:
+    """Reads and writes a cluster. Thread-safe. It connects at its first call, and must not be used across a fork.
+
+    Args:
+        options: The cluster, as ClientOptions or as endpoints. The default comes from the environment.
+    """
+
+    def __init__(self, options: ClientOptions | str | None = None) -> None:
+        self._cluster = Cluster(options)
+        self._writer = Writer(self._cluster)
+        self._children: list[NoticeConsumer | Publisher] = []
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the client's consumers and publishers, and then its connections."""
+        with ExitStack() as stack:
+            stack.callback(self._cluster.close)
+            for child in self._children:
+                stack.callback(child.close)
+
+    def write(
+        self, changes: Iterable[Change], conditions: Iterable[Condition] = (), *, max_hold_ms: int | None = None
+    ) -> WriteResponse:
+        """Apply `changes` atomically. A failed condition is the outcome CONDITION_FAILED, not an exception."""
+        return self._writer.send_write(WriteRequest(changes=changes, conditions=conditions, max_hold_ms=max_hold_ms))
+
+    def put(self, key: str, value: bytes) -> WriteResponse:
+        return self.put_all({key: value})
+
+    def put_all(self, values: Mapping[str, bytes]) -> WriteResponse:
+        return self.write([_create_put(key, value) for key, value in values.items()])
+
+    def compare_and_set(self, key: str, expected_version: int, value: bytes) -> WriteResponse:
+        """Write only if the record has `expected_version`. Version 0 means that it is absent."""
+        return self.write([_create_put(key, value)], [Condition(key=key, version=expected_version)])
+
+    def delete(self, key: str) -> WriteResponse:
+        return self.write([Change(delete_evidence=key)])
+
+    def get(self, key: str) -> EvidenceRecord:
+        """Read an evidence record. An absent one has version 0."""
+        return self.get_all([key]).records[0]
+
+    def get_all(self, keys: Iterable[str]) -> GetResponse:
+        """Read evidence records at one revision."""
+        return self._cluster.call("Get", GetRequest(keys=keys), GetResponse)
+
+    def scan_evidence(self, prefix: str = "") -> Iterator[EvidenceRecord]:
+        for page in self._iterate_pages("ScanEvidence", ScanEvidenceRequest(prefix=prefix), ScanEvidenceResponse):
+            yield from page.records
+
+    def define(self, key: str, function: str, parameters: bytes = b"") -> DefineResponse:
+        return self.define_all([Definition(key=key, function=function, parameters=parameters)])
+
+    def define_all(self, definitions: Iterable[Definition]) -> DefineResponse:
+        """Define any number of facts. This is not atomic, so an error may follow some batches. It is safe to repeat."""
+        total = DefineResponse()
+        for batch in split_into_batches(definitions, Definition.ByteSize):
+            request = DefineRequest(definitions=batch, base_revision=self.get_all([]).revision)
+            response = self._send_change("Define", request, DefineResponse)
+            total.created_count += response.created_count
+            total.conflicting_keys.extend(response.conflicting_keys)
+        return total
+
+    def redefine(self, key: str, function: str, parameters: bytes = b"") -> WriteResponse:
+        return self.write([Change(redefine_fact=Definition(key=key, function=function, parameters=parameters))])
+
+    def invalidate(self, key: str) -> WriteResponse:
+        return self.write([Change(invalidate_fact=key)])
+
+    def delete_fact(self, key: str) -> WriteResponse:
+        return self.write([Change(delete_fact=key)])
+
+    def set_function_version(self, function: str, version: int, *, force: bool = False) -> WriteResponse:
+        """Make the function's facts stale. Unless `force` is set, a worker must offer that version."""
+        change = FunctionVersion(function=function, version=version, require_worker=not force)
+        return self.write([Change(set_function_version=change)])
+
+    def lookup(self, key: str, *, wait_s: float = 0, include_stale_value: bool = False) -> LookupResult:
+        """Return a fact, whose `value` is set only if it is VALID. `wait_s` waits for a repair, and prioritizes it."""
+        return self.lookup_all([key], wait_s=wait_s, include_stale_value=include_stale_value)[0]
+
+    def lookup_all(
+        self, keys: Iterable[str], *, wait_s: float = 0, include_stale_value: bool = False
+    ) -> list[LookupResult]:
+        """Look up any number of facts. Their results may hold at different revisions."""
+        wait_deadline = time.monotonic() + wait_s
+
+        def look_up_keys(batch: list[str]) -> list[LookupResult]:
+            try:
+                return list(
+                    look_up_batch(self._cluster, batch, wait_deadline, include_stale_value=include_stale_value).results
+                )
+            except PermanentError as error:
+                if error.code != ErrorCode.ERROR_CODE_INVALID_ARGUMENT or len(batch) == 1:
+                    raise
+            # The values may have exceeded the size of one response.
+            return look_up_keys(batch[: len(batch) // 2]) + look_up_keys(batch[len(batch) // 2 :])
+
+        return [result for batch in split_into_batches(keys, len) for result in look_up_keys(batch)]
+
+    def lookup_consistent(self, keys: Iterable[str], *, wait_s: float = 0) -> LookupResponse:
+        """Look up facts whose VALID results all hold at the response's `revision`."""
+        return look_up_batch(self._cluster, list(keys), time.monotonic() + wait_s, is_consistent=True)
+
+    def explain(self, key: str) -> ExplainResponse:
+        return self._cluster.call("Explain", ExplainRequest(key=key), ExplainResponse)
+
+    def scan_facts(self, prefix: str = "") -> Iterator[ScannedFact]:
+        """Yield each fact with its definition and its value."""
+        shard = 0
+        while shard < len(self.get_topology().shards):
+            request = ScanFactsRequest(shard=shard, prefix=prefix)
+            for page in self._iterate_pages("ScanFacts", request, ScanFactsResponse):
+                yield from page.facts
+            shard += 1
+
+    def list_facts(
+        self,
+        *,
+        statuses: Iterable[FactStatus] = (),
+        function: str = "",
+        prefix: str = "",
+        depends_on: InputKey | None = None,
+        omit_facts: bool = False,
+    ) -> Iterator[ListFactsResponse]:
+        """Yield pages of the facts that match every filter. Each page also groups its facts by cause."""
+        request = ListFactsRequest(
+            statuses=statuses, function=function, prefix=prefix, depends_on=depends_on, omit_facts=omit_facts
+        )
+        return self._iterate_pages("ListFacts", request, ListFactsResponse)
+
+    def list_dependents(self, key: str, kind: KeyKind = KeyKind.KEY_KIND_EVIDENCE) -> Iterator[ListedFact]:
+        """Yield the facts that depend on a record or fact, directly or through other facts."""
+        for page in self.list_facts(depends_on=InputKey(kind=kind, key=key)):
+            yield from page.facts
+
+    def wait_for_repairs(self, revision: int, timeout_s: float) -> RepairProgress:
+        """Wait until the dependents of a write are VALID or FAILED. After `timeout_s`, `is_done` is false."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            wait_s = min(_REPAIR_POLL_S, max(0, deadline - time.monotonic()))
+            request = WaitForRepairsRequest(revision=revision, wait_ms=math.ceil(wait_s * 1000))
+            progress = self._cluster.call(
+                "WaitForRepairs", request, RepairProgress, self._cluster.compute_deadline(wait_s)
+            )
+            if progress.is_done or time.monotonic() >= deadline:
+                return progress
+
+    def create_publisher(self) -> Publisher:
+        publisher = Publisher(self._cluster, self._writer)
+        self._children.append(publisher)
+        return publisher
+
+    def subscribe(self, name: str, prefix: str = "", *, include_values: bool = False) -> None:
+        """Create a durable subscription to every later commit. Repeating this changes nothing."""
+        request = SubscribeRequest(
+            name=name, prefix=prefix, include_values=include_values, request_id=self._create_request_id()
+        )
+        self._send_change("Subscribe", request, SubscribeResponse)
+
+    def unsubscribe(self, name: str) -> None:
+        request = UnsubscribeRequest(name=name, request_id=self._create_request_id())
+        self._send_change("Unsubscribe", request, UnsubscribeResponse)
+
+    def consume(self, name: str, handler: Callable[[NoticeBatch], object]) -> NoticeConsumer:
+        """Pass a subscription's notices to `handler`, at least once, and in version order within each shard."""
+        consumer = NoticeConsumer(self._cluster, name, handler)
+        self._children.append(consumer)
+        return consumer
+
+    def get_topology(self) -> Topology:
+        return self._cluster.fetch_topology()
+
+    def _create_request_id(self) -> int:
+        return self._cluster.call("CreateRequestId", CreateRequestIdRequest(), CreateRequestIdResponse).request_id
+
+    def _send_change(self, method: str, request: Message, response_type: type[Response]) -> Response:
+        return Call(
+            self._cluster, method, response_type, self._cluster.compute_deadline(), is_change=True
+        ).send_request(request)
+
+    def _iterate_pages(
+        self, method: str, request: ScanEvidenceRequest | ScanFactsRequest | ListFactsRequest, page_type: type[_Page]
+    ) -> Iterator[_Page]:
+        while True:
+            page = self._cluster.call(method, request, page_type)
+            yield page
+            if not page.next_cursor:
+                return
+            request.cursor = page.next_cursor
+
+
+def _create_put(key: str, value: bytes) -> Change:
+    # Protobuf would store None as an empty value.
+    check_value(value)
+    return Change(put=Put(key=key, value=value))

@@ -1,0 +1,74 @@
+"""The consumer of a durable subscription."""
+
+import secrets
+import threading
+from collections.abc import Callable
+from queue import SimpleQueue
+
+from factd._cluster import Cluster
+from factd._service import Service, Termination
+from factd._streams import Stream, StreamSet
+from factd.errors import PermanentError
+from factd.v1.notices_pb2 import Acknowledgement, ConsumeRequest, ConsumeResponse, ConsumerHello, NoticeBatch
+
+
+class NoticeConsumer(Service):
+    """Passes batches to a handler on one thread, and acknowledges each after the handler returns.
+
+    Create it with Client.consume. An exception from the handler stops it.
+    """
+
+    def __init__(self, cluster: Cluster, subscription: str, handler: Callable[[NoticeBatch], object]) -> None:
+        self._termination = Termination(f"the consumer of subscription {subscription!r}")
+        self._handler = handler
+        self._close_timeout_s = cluster.options.timeout_s
+        self._receiver = _Receiver(subscription, self._termination)
+        self._streams = StreamSet(cluster, "Consume", self._receiver, to_every_node=True)
+        self._thread = threading.Thread(target=self._handle_batches, name="factd-consumer", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        """Stop after the running call of the handler, for which this waits up to the client's timeout."""
+        self._termination.stop_service()
+        self._receiver.batches.put(None)
+        if threading.current_thread() is not self._thread:
+            self._thread.join(self._close_timeout_s)
+            self._streams.close()
+
+    def _handle_batches(self) -> None:
+        try:
+            for stream, batch in iter(self._receiver.batches.get, None):
+                if self._termination.event.is_set():
+                    break
+                # The next stream repeats the batches of one that has ended.
+                if not stream.ended.is_set():
+                    if batch.notices:
+                        self._handler(batch)
+                    acknowledgement = Acknowledgement(shard=batch.shard, version=batch.last_version)
+                    stream.send_request(ConsumeRequest(acknowledgements=[acknowledgement]))
+        except BaseException as error:
+            self._termination.stop_service(error)
+        self._streams.close()
+
+
+class _Receiver:
+    """Queues the batches of all streams. The servers bound the unacknowledged bytes."""
+
+    def __init__(self, subscription: str, termination: Termination) -> None:
+        self.batches: SimpleQueue[tuple[Stream, NoticeBatch] | None] = SimpleQueue()
+        self._hello = ConsumerHello(subscription=subscription, consumer_id=secrets.randbits(64) | 1)
+        self._termination = termination
+
+    def on_open(self, stream: Stream) -> None:
+        stream.send_request(ConsumeRequest(hello=self._hello))
+
+    def on_response(self, stream: Stream, payload: bytes) -> None:
+        for batch in ConsumeResponse.FromString(payload).batches:
+            self.batches.put((stream, batch))
+
+    def on_end(self, stream: Stream) -> None:
+        pass
+
+    def on_permanent_error(self, error: PermanentError) -> None:
+        self._termination.stop_service(error)
+        self.batches.put(None)

@@ -1,0 +1,82 @@
+"""The interface through which a function reads its inputs."""
+
+import threading
+from collections.abc import Callable, Iterable, Sequence
+
+from factd._limits import BATCH_COUNT, check_key
+from factd.v1.common_pb2 import InputKey, KeyKind
+from factd.v1.facts_pb2 import FencingToken
+from factd.v1.work_pb2 import Input, Lease
+
+
+class LeaseEnded(BaseException):
+    """A read met a fact that is not VALID, or the lease has ended. The function runs again later.
+
+    It is no Exception, so `except Exception` lets it pass. A run that catches it cannot commit.
+    """
+
+
+class FactContext:
+    """One run of a function. Every read becomes a dependency of the fact. Use it on the function's own thread."""
+
+    def __init__(
+        self, lease: Lease, term: int, fetch_inputs: Callable[[list[InputKey], list[int]], Sequence[Input]]
+    ) -> None:
+        self._lease = lease
+        self._term = term
+        self._fetch_inputs = fetch_inputs
+        self._inputs: list[Input] = []
+        self._indexes: dict[tuple[KeyKind, str], int] = {}
+        self._read_indexes: set[int] = set()
+        self._thread_id = threading.get_ident()
+        self._add_inputs(lease.inputs)
+
+    @property
+    def key(self) -> str:
+        return self._lease.key
+
+    @property
+    def parameters(self) -> bytes:
+        return self._lease.parameters
+
+    @property
+    def token(self) -> FencingToken:
+        return FencingToken(term=self._term, counter=self._lease.counter)
+
+    def read_evidence(self, key: str) -> bytes | None:
+        """Return None for an absent record, which is a dependency too."""
+        return self.read_evidence_records([key])[0]
+
+    def read_evidence_records(self, keys: Iterable[str]) -> list[bytes | None]:
+        """Read several records in one round trip."""
+        return [item.value if item.version else None for item in self._read_inputs(KeyKind.KEY_KIND_EVIDENCE, keys)]
+
+    def read_fact(self, key: str) -> bytes:
+        return self.read_facts([key])[0]
+
+    def read_facts(self, keys: Iterable[str]) -> list[bytes]:
+        """Read several facts in one round trip."""
+        return [item.value for item in self._read_inputs(KeyKind.KEY_KIND_FACT, keys)]
+
+    def list_unread_indexes(self) -> list[int]:
+        """Return the indexes of the lease's inputs on which the fact does not depend so far."""
+        return [index for index in range(len(self._inputs)) if index not in self._read_indexes]
+
+    def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
+        if threading.get_ident() != self._thread_id:
+            raise RuntimeError("only the function's own thread may read inputs")
+        requested = [(kind, key) for key in keys]
+        while True:
+            self._read_indexes.update(self._indexes[item] for item in requested if item in self._indexes)
+            missing_keys = [item[1] for item in dict.fromkeys(requested) if item not in self._indexes][:BATCH_COUNT]
+            if not missing_keys:
+                return [self._inputs[self._indexes[item]] for item in requested]
+            for key in missing_keys:
+                check_key(key)
+            input_keys = [InputKey(kind=kind, key=key) for key in missing_keys]
+            self._add_inputs(self._fetch_inputs(input_keys, self.list_unread_indexes()))
+
+    def _add_inputs(self, inputs: Iterable[Input]) -> None:
+        for item in inputs:
+            self._indexes.setdefault((item.kind, item.key), len(self._inputs))
+            self._inputs.append(item)

@@ -1,0 +1,198 @@
+"""A non-blocking writer for feeds."""
+
+import math
+import threading
+import time
+from dataclasses import dataclass
+from itertools import islice
+
+from factd._cluster import Cluster
+from factd._limits import check_key, check_value, split_into_batches
+from factd._streams import Stream, StreamSet, start_thread
+from factd._writes import Writer, find_rejection
+from factd.errors import FactdError, PermanentError, RetryableError, create_error, create_unknown_outcome
+from factd.v1.common_pb2 import ErrorCode
+from factd.v1.evidence_pb2 import Change, Put, WriteOutcome, WriteRequest, WriteRequests, WriteResponse, WriteResponses
+
+_SEND_INTERVAL_S = 0.01
+_RETRY_DELAY_S = 0.1
+_EXPIRY_CHECK_INTERVAL_S = 0.1
+_MAX_PENDING_COUNT = 262_144
+_MAX_SENT_COUNT = 16_384
+
+
+@dataclass
+class _PendingValue:
+    key: str
+    request: WriteRequest
+    deadline: float
+    # The attempts that no node has definitely refused.
+    unresolved_attempt_count: int = 0
+
+
+class Publisher:
+    """Sends each key at most every 10 ms, without waiting for acknowledgements. Thread-safe.
+
+    A newer value replaces one that is unsent or unacknowledged, and an older value never overwrites a newer one.
+    Create it with Client.create_publisher.
+    """
+
+    def __init__(self, cluster: Cluster, writer: Writer) -> None:
+        self._sender = _Sender(cluster, writer)
+        self._streams = StreamSet(cluster, "StreamWrites", self._sender, to_every_node=False)
+
+    def publish(self, key: str, value: bytes) -> None:
+        """Queue a value. This never blocks."""
+        check_key(key)
+        check_value(value)
+        self._sender.add_value(key, value)
+
+    def flush(self) -> None:
+        """Wait for every value published so far, then raise the first failure since the last flush."""
+        self._sender.flush()
+
+    def close(self) -> None:
+        """Flush, and stop."""
+        try:
+            self.flush()
+        finally:
+            self._sender.on_permanent_error(
+                PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
+            )
+            self._streams.close()
+
+
+class _Sender:
+    """Holds the latest unacknowledged value of each key, and sends it until it has an outcome."""
+
+    def __init__(self, cluster: Cluster, writer: Writer) -> None:
+        self._cluster = cluster
+        self._writer = writer
+        self._condition = threading.Condition()
+        self._latest_values: dict[str, _PendingValue] = {}
+        # For each key of _latest_values, the sequence of its oldest value that no outcome covers.
+        self._oldest_sequences: dict[str, int] = {}
+        self._unsent_values: dict[str, _PendingValue] = {}
+        self._sent_values: dict[int, _PendingValue] = {}
+        self._stream: Stream | None = None
+        self._next_send_time = 0.0
+        self._last_refusal = "no node is reachable"
+        self._first_failure: FactdError | None = None
+        self._stop_error: PermanentError | None = None
+        start_thread("publisher", self._run_timers)
+
+    def add_value(self, key: str, value: bytes) -> None:
+        with self._condition:
+            if self._stop_error:
+                raise self._stop_error
+            if key not in self._latest_values and len(self._latest_values) >= _MAX_PENDING_COUNT:
+                raise RetryableError(ErrorCode.ERROR_CODE_OVERLOADED, f"{_MAX_PENDING_COUNT} keys are unacknowledged")
+            # The id is never resolved, because a replaced value may stay in flight without an outcome.
+            request = WriteRequest(changes=[Change(put=Put(key=key, value=value))], id=self._writer.create_id())
+            pending = _PendingValue(key, request, self._cluster.compute_deadline())
+            self._latest_values[key] = self._unsent_values[key] = pending
+            self._oldest_sequences.setdefault(key, request.id.sequence)
+            if len(self._unsent_values) == 1:
+                self._condition.notify_all()
+
+    def flush(self) -> None:
+        with self._condition:
+            for value in list(self._latest_values.values()):
+                while self._oldest_sequences.get(value.key, math.inf) <= value.request.id.sequence:
+                    # A key that is published continuously has a new deadline with each value.
+                    if time.monotonic() > value.deadline and self._latest_values[value.key] is not value:
+                        raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
+                    self._condition.wait(_EXPIRY_CHECK_INTERVAL_S)
+            failure, self._first_failure = self._first_failure, None
+        if failure:
+            raise failure
+
+    def on_open(self, stream: Stream) -> None:
+        with self._condition:
+            self._stream = stream
+            self._unsent_values = dict(self._latest_values)
+
+    def on_end(self, stream: Stream) -> None:
+        with self._condition:
+            self._stream = None
+            self._sent_values.clear()
+
+    def on_response(self, stream: Stream, payload: bytes) -> None:
+        with self._condition:
+            for response in WriteResponses.FromString(payload).responses:
+                self._writer.record_revision(response.revision)
+                if value := self._sent_values.pop(response.sequence, None):
+                    self._handle_response(stream, value, response)
+            self._condition.notify_all()
+
+    def on_permanent_error(self, error: PermanentError) -> None:
+        with self._condition:
+            self._stop_error = self._stop_error or error
+            for value in list(self._latest_values.values()):
+                self._fail_value(value, error)
+            self._condition.notify_all()
+
+    def _handle_response(self, stream: Stream, value: _PendingValue, response: WriteResponse) -> None:
+        if response.HasField("error"):
+            error: FactdError | None = create_error(response.error.code, response.error.message)
+        elif response.outcome == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
+            error = RetryableError(
+                ErrorCode.ERROR_CODE_REQUEST_EXPIRED, "base_revision is older than the retry history"
+            )
+        else:
+            error = find_rejection(response)
+        if error is None:
+            self._finish_value(value)
+            return
+        if error.code != ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN:
+            value.unresolved_attempt_count -= 1
+        if error.code in (ErrorCode.ERROR_CODE_UNAVAILABLE, ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN):
+            self._cluster.demote_address(stream.address)
+            stream.cancel()
+        self._last_refusal = str(error)
+        if isinstance(error, PermanentError):
+            self._fail_value(value, error)
+        elif self._latest_values.get(value.key) is value:
+            self._unsent_values[value.key] = value
+            self._next_send_time = time.monotonic() + _RETRY_DELAY_S
+
+    def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
+        if self._first_failure is None:
+            self._first_failure = create_unknown_outcome(error) if value.unresolved_attempt_count else error
+        self._finish_value(value)
+
+    def _finish_value(self, value: _PendingValue) -> None:
+        if self._latest_values.get(value.key) is value:
+            del self._latest_values[value.key], self._oldest_sequences[value.key]
+            self._unsent_values.pop(value.key, None)
+        elif value.key in self._oldest_sequences:
+            self._oldest_sequences[value.key] = max(self._oldest_sequences[value.key], value.request.id.sequence + 1)
+
+    def _run_timers(self) -> None:
+        expiry_check_time = 0.0
+        while not self._stop_error:
+            with self._condition:
+                self._condition.wait_for(lambda: self._latest_values or self._stop_error)
+                now = time.monotonic()
+                if now >= expiry_check_time:
+                    expiry_check_time = now + _EXPIRY_CHECK_INTERVAL_S
+                    self._expire_values(now)
+                if self._stream and now >= self._next_send_time:
+                    self._send_values(self._stream)
+            time.sleep(_SEND_INTERVAL_S)
+
+    def _expire_values(self, now: float) -> None:
+        for value in [value for value in self._latest_values.values() if value.deadline < now]:
+            message = f"key {value.key!r} timed out: {self._last_refusal}"
+            self._fail_value(value, RetryableError(ErrorCode.ERROR_CODE_UNAVAILABLE, message))
+
+    def _send_values(self, stream: Stream) -> None:
+        values = list(islice(self._unsent_values.values(), max(0, _MAX_SENT_COUNT - len(self._sent_values))))
+        for value in values:
+            del self._unsent_values[value.key]
+            if value.unresolved_attempt_count == 0:
+                value.request.id.base_revision = self._writer.get_base_revision()
+            value.unresolved_attempt_count += 1
+            self._sent_values[value.request.id.sequence] = value
+        for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):
+            stream.send_request(WriteRequests(requests=batch))

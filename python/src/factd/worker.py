@@ -1,0 +1,144 @@
+"""A worker, which runs functions on a pool of threads."""
+
+import math
+import os
+import time
+import traceback
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from factd._cluster import Cluster
+from factd._dispatcher import Dispatcher, Task
+from factd._limits import check_value
+from factd._service import Service, Termination
+from factd._streams import RateLimitedLog, StreamSet, start_thread
+from factd.context import FactContext
+from factd.options import ClientOptions
+from factd.v1.work_pb2 import FunctionOffer, Result, ResultKind, WorkerHello
+
+_TIMER_INTERVAL_S = 0.004
+_MAX_FAILURE_MESSAGE_LENGTH = 2000
+_MAX_CAUSE_COUNT = 8
+
+
+@dataclass(frozen=True)
+class Function:
+    """A deterministic function of what it reads through its context. It may run more than once for the same inputs.
+
+    Attributes:
+        name: The name that definitions refer to.
+        compute: Returns the fact's value. An exception makes the fact FAILED.
+        version: The worker gets leases only while this is the function's current version.
+        timeout_s: A run that takes longer fails, and a new thread takes over its slot.
+    """
+
+    name: str
+    compute: Callable[[FactContext], bytes]
+    version: int = 1
+    timeout_s: float = 300
+
+
+class Worker(Service):
+    """Starts at once, and repairs facts until it is closed.
+
+    Args:
+        functions: What the worker can compute.
+        options: The cluster, as ClientOptions or as endpoints. The default comes from the environment.
+        slots: How many functions run at once, each on its own thread.
+        name: Shown by `factd explain`. The default is worker-PID.
+        lease_s: How long leases outlive the last heartbeat.
+        shutdown_timeout_s: How long `close` waits for running functions.
+    """
+
+    def __init__(
+        self,
+        functions: Iterable[Function],
+        options: ClientOptions | str | None = None,
+        *,
+        slots: int = 8,
+        name: str | None = None,
+        lease_s: float = 10,
+        shutdown_timeout_s: float = 30,
+    ) -> None:
+        self._functions = list(functions)
+        names = [function.name for function in self._functions]
+        if not names or len({(function.name, function.version) for function in self._functions}) < len(names):
+            raise ValueError(f"functions must be non-empty and distinct in name or version, got {names}")
+        if slots < 1:
+            raise ValueError(f"slots must be positive, got {slots}")
+        offers = [
+            FunctionOffer(
+                function=function.name, version=function.version, timeout_ms=math.ceil(function.timeout_s * 1000)
+            )
+            for function in self._functions
+        ]
+        hello = WorkerHello(
+            worker_name=name or f"worker-{os.getpid()}", functions=offers, lease_ms=math.ceil(lease_s * 1000)
+        )
+        self._shutdown_timeout_s = shutdown_timeout_s
+        self._failure_log = RateLimitedLog(interval_s=10)
+        self._termination = Termination(f"worker {hello.worker_name!r}")
+        self._cluster = Cluster(options)
+        self._dispatcher = Dispatcher(hello, slots, self._termination)
+        self._streams = StreamSet(self._cluster, "Work", self._dispatcher, to_every_node=True)
+        self._timer_thread = start_thread("worker-timer", self._run_timers)
+        for _ in range(slots):
+            start_thread("slot", self._run_slot)
+
+    def close(self) -> None:
+        """Return the leases that have not started, and wait up to shutdown_timeout_s for the others."""
+        self._dispatcher.start_draining()
+        self._timer_thread.join(self._shutdown_timeout_s)
+        self._termination.stop_service()
+        self._timer_thread.join()
+
+    def _run_slot(self) -> None:
+        while task := self._dispatcher.take_task():
+            if not self._dispatcher.finish_task(task, self._run_function(task)):
+                # The run timed out, so another thread has this slot.
+                return
+
+    def _run_function(self, task: Task) -> Result:
+        function = self._functions[task.lease.function_index]
+        context = FactContext(task.lease, task.term, partial(self._dispatcher.fetch_inputs, task))
+        try:
+            value = function.compute(context)
+            check_value(value)
+            result = Result(kind=ResultKind.RESULT_KIND_COMMIT, value=value)
+        except BaseException as error:
+            if not task.has_ended:
+                self._failure_log.log_warning(f"function {function.name!r} failed for {context.key!r}", error)
+            result = Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=_describe_failure(error))
+        result.unread_indexes.extend(context.list_unread_indexes())
+        return result
+
+    def _run_timers(self) -> None:
+        while not self._termination.event.is_set() and not self._dispatcher.is_drained():
+            self._dispatcher.wait_for_leases()
+            time.sleep(_TIMER_INTERVAL_S)
+            now = time.monotonic()
+            for task in self._dispatcher.run_timers():
+                function = self._functions[task.lease.function_index]
+                if now - task.received_time > function.timeout_s:
+                    self._abandon_task(task, function)
+        self._termination.stop_service()
+        self._streams.close()
+        self._cluster.close()
+
+    def _abandon_task(self, task: Task, function: Function) -> None:
+        """Python cannot interrupt a thread, so the function runs on until it returns or reads an input."""
+        message = f"function {function.name!r} exceeded its timeout of {function.timeout_s} s"
+        if self._dispatcher.finish_task(task, Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=message)):
+            self._failure_log.log_warning(f"{message} for {task.lease.key!r}")
+            start_thread("slot", self._run_slot)
+
+
+def _describe_failure(error: BaseException) -> str:
+    descriptions: list[str] = []
+    cause: BaseException | None = error
+    while cause is not None and len(descriptions) < _MAX_CAUSE_COUNT:
+        descriptions.append("".join(traceback.format_exception_only(cause)).strip())
+        cause = cause.__cause__ if cause.__suppress_context__ else cause.__context__
+    # A lone surrogate is not valid in a protobuf string.
+    return "; caused by ".join(descriptions)[:_MAX_FAILURE_MESSAGE_LENGTH].encode(errors="replace").decode()

@@ -1,0 +1,197 @@
+package dev.factd.systemtests.conformance;
+
+import java.io.BufferedReader;
+import com.google.protobuf.ByteString;
+import dev.factd.client.ClientOptions;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.factd.protocol.Definition;
+import java.time.Duration;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.worker.FactContext;
+import dev.factd.client.FactdClient;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import dev.factd.protocol.ListedFact;
+import dev.factd.client.LookupOptions;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.client.NoticeConsumer;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import com.google.common.base.Preconditions;
+import dev.factd.client.Publisher;
+import java.util.Queue;
+import dev.factd.protocol.RepairProgress;
+import com.google.common.base.Splitter;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.WriteOutcome;
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+import com.google.common.collect.Streams;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import dev.factd.worker.Worker;
+
+/** Exposes the Java SDK to the conformance suite. conformance/README.md describes the protocol. */
+public final class JavaDriver {
+  private final ClientOptions options;
+  private final FactdClient client;
+  private final Queue<String> notices = new ConcurrentLinkedQueue<>();
+  private final Queue<String> startedKeys = new ConcurrentLinkedQueue<>();
+  private Worker worker;
+  private NoticeConsumer consumer;
+
+  private JavaDriver(Duration timeout) throws IOException {
+    options = ClientOptions.of(System.getenv("FACTD_ENDPOINTS")).withTimeout(timeout)
+        .withCaFile(Path.of(System.getenv("FACTD_CA_FILE")))
+        .withToken(Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))));
+    client = FactdClient.connect(options);
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    JavaDriver driver = new JavaDriver(Duration.ofSeconds(Long.parseLong(arguments[0])));
+    JsonMapper mapper = JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+    BufferedReader lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      ObjectNode reply = mapper.createObjectNode();
+      try {
+        reply.putPOJO("result", driver.runQuery(mapper.readTree(line)));
+      } catch (RuntimeException error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        reply.put("error", cause.getClass().getSimpleName() + ": " + cause.getMessage());
+      }
+      System.out.println(mapper.writeValueAsString(reply));
+    }
+    System.exit(0);
+  }
+
+  private Object runQuery(JsonNode call) throws InterruptedException {
+    String name = call.path(1).asText();
+    return switch (call.path(0).asText()) {
+      case "put" -> client.put(name, toBytes(call.path(2))).getRevision();
+      case "compare_and_set" -> client.compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED;
+      case "get" -> {
+        EvidenceRecord record = client.get(name);
+        yield record.getVersion() == 0 ? null : record.getValue().toStringUtf8();
+      }
+      case "scan_evidence" -> Streams.stream(client.scanEvidence(name)).collect(toMap(EvidenceRecord::getKey, record -> record.getValue().toStringUtf8()));
+      case "define" -> defineFacts(name, call.path(2));
+      case "lookup" -> formatResults(client.lookupAll(toKeys(call.path(1)), toLookupOptions(call.path(2))));
+      case "lookup_consistent" -> {
+        LookupResponse response = client.lookupConsistent(toKeys(call.path(1)), toLookupOptions(call.path(2)));
+        yield List.of(response.getRevision(), formatResults(response.getResultsList()));
+      }
+      case "scan_facts" -> Streams.stream(client.scanFacts(name)).map(fact -> fact.getDefinition().getKey()).toList();
+      case "list_dependents" -> Streams.stream(client.listDependents(name)).map(ListedFact::getKey).toList();
+      case "wait_for_repairs" -> {
+        RepairProgress progress = client.waitForRepairs(call.path(1).asLong(), toDuration(call.path(2)));
+        yield List.of(progress.getIsDone(), progress.getFailedCount());
+      }
+      case "get_started_keys" -> startedKeys;
+      case "get_notices" -> notices;
+      default -> {
+        runCommand(call);
+        yield null;
+      }
+    };
+  }
+
+  private void runCommand(JsonNode call) throws InterruptedException {
+    String name = call.path(1).asText();
+    switch (call.path(0).asText()) {
+      case "delete" -> client.delete(name);
+      case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
+      case "deploy_version" -> client.deployFunctionVersion(name, call.path(2).asInt());
+      case "start_worker" -> worker = Worker.builder(options).register(name, call.path(2).asInt(), toDuration(call.path(4)), this::runScript).slots(call.path(3).asInt()).start();
+      case "close_worker" -> worker.close();
+      case "subscribe" -> client.subscribe(SubscribeRequest.newBuilder().setName(name).setPrefix(call.path(2).asText()).setIncludeValues(true).build());
+      case "unsubscribe" -> client.unsubscribe(name);
+      case "start_consumer" -> consumer = client.consume(name, batch -> handleBatch(batch, call.path(2).asBoolean()));
+      case "wait_for_consumer" -> consumer.getTermination().join();
+      default -> throw new IllegalArgumentException("unknown operation " + call.path(0));
+    }
+  }
+
+  private List<String> defineFacts(String function, JsonNode scripts) {
+    List<Definition> definitions = scripts.propertyStream()
+        .map(script -> Definition.newBuilder().setKey(script.getKey()).setFunction(function).setParameters(toBytes(script.getValue())).build()).toList();
+    return client.defineAll(definitions).getConflictingKeysList();
+  }
+
+  private void publishValues(List<String> keys, int valueCount) throws InterruptedException {
+    Publisher publisher = client.createPublisher();
+    for (int value = 1; value <= valueCount; value++) {
+      for (String key : keys) {
+        var _ = publisher.publish(key, copyFromUtf8(Integer.toString(value)));
+      }
+      Thread.sleep(2);
+    }
+    publisher.flush();
+  }
+
+  private void handleBatch(NoticeBatch batch, boolean shouldFail) {
+    for (Notice notice : batch.getNoticesList()) {
+      Preconditions.checkState(!shouldFail, "the handler failed");
+      notices.add(notice.getKey() + "=" + notice.getValue().toStringUtf8());
+    }
+  }
+
+  private ByteString runScript(FactContext context) throws InterruptedException {
+    startedKeys.add(context.getKey());
+    ByteString value = ByteString.EMPTY;
+    for (String step : Splitter.on(' ').omitEmptyStrings().split(context.getParameters().toStringUtf8())) {
+      value = value.concat(runStep(context, step));
+    }
+    return value;
+  }
+
+  private static ByteString runStep(FactContext context, String step) throws InterruptedException {
+    List<String> parts = Splitter.on(':').limit(2).splitToList(step);
+    String argument = parts.getLast();
+    return switch (parts.getFirst()) {
+      case "evidence" -> context.readEvidence(argument).orElse(copyFromUtf8("-"));
+      case "fact" -> context.readFact(argument);
+      case "run" -> runStep(context, runStep(context, "evidence:" + argument).toStringUtf8());
+      case "catch" -> {
+        try {
+          yield runStep(context, argument);
+        } catch (RuntimeException | Error _) {
+          yield copyFromUtf8("caught");
+        }
+      }
+      case "sleep" -> {
+        Thread.sleep(Long.parseLong(argument));
+        yield ByteString.EMPTY;
+      }
+      case "pad" -> copyFromUtf8("x".repeat(Integer.parseInt(argument)));
+      default -> throw new IllegalStateException("outer failure", new ArithmeticException("inner failure"));
+    };
+  }
+
+  private static List<String> formatResults(List<LookupResult> results) {
+    return results.stream().map(result -> result.getStatus().name().replace("FACT_STATUS_", "") + " " + result.getValue().toStringUtf8() + result.getMessage()).map(String::strip).toList();
+  }
+
+  private static ByteString toBytes(JsonNode text) {
+    return copyFromUtf8(text.asText());
+  }
+
+  private static List<String> toKeys(JsonNode keys) {
+    return keys.valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static Duration toDuration(JsonNode seconds) {
+    return Duration.ofSeconds(seconds.asLong());
+  }
+
+  private static LookupOptions toLookupOptions(JsonNode waitSeconds) {
+    return LookupOptions.waitFor(toDuration(waitSeconds));
+  }
+}
