@@ -8,7 +8,7 @@ import time
 
 from factd import Client, Definition, FactContext, Function, Worker
 
-NAME = "python-benchmark"
+NAME = f"python-benchmark/{time.time_ns()}"
 COMPUTE_S = 0.01
 FACTS_PER_SLOT = 400
 TIMEOUT_S = 120

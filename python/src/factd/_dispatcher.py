@@ -4,6 +4,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import SimpleQueue
 
@@ -31,6 +32,7 @@ _URGENT_PRIORITY = 2
 _HEARTBEAT_INTERVAL_S = 0.075
 # If no queued lease could start for this long, the worker returns them all.
 _MAX_STALL_S = 0.1
+_LEASE_ENDED = ReadResponse()
 
 # The shard, the term and the counter.
 _LeaseId = tuple[int, int, int]
@@ -58,18 +60,22 @@ class Task:
     lease: Lease
     priority: int
     received_time: float
-    start_time: float | None = None
+    start_time: float = 0
     # The lease has a result, or is void.
     has_ended: bool = False
     read_responses: SimpleQueue[ReadResponse] = field(default_factory=SimpleQueue)
 
     def end_lease(self) -> None:
         self.has_ended = True
-        self.read_responses.put(ReadResponse())
+        self.read_responses.put(_LEASE_ENDED)
 
 
 class Dispatcher:
-    """Thread-safe: one lock guards all state."""
+    """Thread-safe. One lock guards the connections.
+
+    Busy slots would form a convoy on that lock, so they use only atomic operations on deques and sets.
+    See journal/python-sdk.md.
+    """
 
     def __init__(self, hello: WorkerHello, slot_count: int, termination: Termination) -> None:
         self._hello = hello
@@ -81,6 +87,7 @@ class Dispatcher:
         self._connections: dict[Stream, _Connection] = {}
         self._queues: list[deque[Task]] = [deque() for _ in range(_URGENT_PRIORITY + 1)]
         self._running_tasks: set[Task] = set()
+        self._finished_tasks: deque[tuple[Task, Result]] = deque()
         self._progress_time = 0.0
         self._is_stalled = False
         self._is_draining = False
@@ -96,7 +103,8 @@ class Dispatcher:
             connection = self._connections[stream]
             for outcomes in response.outcomes:
                 for counter in outcomes.counters:
-                    connection.tasks.pop((outcomes.shard, outcomes.term, counter), None)
+                    if task := connection.tasks.pop((outcomes.shard, outcomes.term, counter), None):
+                        task.end_lease()
             for read in response.reads:
                 lease_id = (read.shard, read.term, read.counter)
                 if task := connection.tasks.get(lease_id):
@@ -114,7 +122,6 @@ class Dispatcher:
         with self._lock:
             for task in self._connections.pop(stream).tasks.values():
                 task.end_lease()
-            self._queues = [deque(task for task in queue if not task.has_ended) for queue in self._queues]
 
     def on_permanent_error(self, error: PermanentError) -> None:
         self._termination.stop_service(error)
@@ -122,17 +129,18 @@ class Dispatcher:
 
     def take_task(self) -> Task | None:
         """Block until a lease can start. Return None once the worker drains."""
-        with self._lock:
-            if self._is_stalled:
+        if self._is_stalled:
+            with self._lock:
                 self._is_stalled = False
                 self._send_to_all()
-            self._has_queued_task.wait_for(lambda: self._is_draining or any(self._queues))
-            if self._is_draining:
-                return None
-            task = next(queue for queue in reversed(self._queues) if queue).popleft()
-            task.start_time = self._progress_time = time.monotonic()
-            self._running_tasks.add(task)
-            return task
+        while (task := self._pop_task()) is None:
+            with self._lock:
+                if self._is_draining:
+                    return None
+                self._has_queued_task.wait_for(lambda: self._is_draining or any(self._queues))
+        task.start_time = self._progress_time = time.monotonic()
+        self._running_tasks.add(task)
+        return task
 
     def fetch_inputs(self, task: Task, keys: list[InputKey], unread_indexes: list[int]) -> Sequence[Input]:
         """Block until the node answers. Raise LeaseEnded if the lease ends first."""
@@ -150,20 +158,17 @@ class Dispatcher:
 
     def finish_task(self, task: Task, result: Result) -> bool:
         """Free the task's slot, and send `result` unless the lease is void. Return False if it was freed before."""
-        with self._lock:
-            if task not in self._running_tasks:
-                return False
+        try:
             self._running_tasks.remove(task)
-            if not task.has_ended:
-                self._add_result(task, result)
-                # Results can share a message while the slots have other work.
-                if (
-                    task.priority == _URGENT_PRIORITY
-                    or not any(self._queues)
-                    or task.connection.result_bytes >= BATCH_BYTES
-                ):
-                    self._send_request(task.connection)
-            return True
+        except KeyError:
+            return False
+        result.compute_micros = round((time.monotonic() - task.start_time) * 1e6)
+        self._finished_tasks.append((task, result))
+        # Otherwise the slots have other work, and the timer sends many results in one message.
+        if task.priority == _URGENT_PRIORITY or not any(self._queues):
+            with self._lock:
+                self._send_results()
+        return True
 
     def wait_for_leases(self) -> None:
         with self._lock:
@@ -173,16 +178,16 @@ class Dispatcher:
         """Send the delayed results and the heartbeats, and return the running tasks."""
         with self._lock:
             now = time.monotonic()
-            if (
-                any(self._queues)
-                and len(self._running_tasks) == self._slot_count
-                and now - self._progress_time > _MAX_STALL_S
-            ):
+            self._send_results()
+            is_full = len(self._running_tasks) == self._slot_count
+            if is_full and any(self._queues) and now - self._progress_time > _MAX_STALL_S:
                 self._is_stalled = True
                 self._release_queued_tasks()
+            elif self._is_stalled and not is_full:
+                self._is_stalled = False
+                self._send_to_all()
             for connection in self._connections.values():
-                is_heartbeat_due = connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S
-                if connection.result_batches or is_heartbeat_due:
+                if connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S:
                     self._send_request(connection)
             return list(self._running_tasks)
 
@@ -214,24 +219,45 @@ class Dispatcher:
         self._has_queued_task.notify(len(batch.leases))
         self._has_lease.notify()
 
+    def _pop_task(self) -> Task | None:
+        for queue in reversed(self._queues):
+            while queue:
+                try:
+                    task = queue.popleft()
+                except IndexError:
+                    break
+                if not task.has_ended:
+                    return task
+        return None
+
     def _promote_task(self, task: Task) -> None:
-        if task.start_time is None and not task.has_ended:
+        # A task that has started is in no queue.
+        with suppress(ValueError):
             self._queues[task.priority].remove(task)
             self._queues[_URGENT_PRIORITY].append(task)
         task.priority = _URGENT_PRIORITY
 
     def _release_queued_tasks(self) -> None:
-        for queue in self._queues:
-            while queue:
-                self._add_result(queue.popleft(), Result(kind=ResultKind.RESULT_KIND_RELEASE))
+        while task := self._pop_task():
+            self._add_result(task, Result(kind=ResultKind.RESULT_KIND_RELEASE))
         self._send_to_all()
+
+    def _send_results(self) -> None:
+        for _ in range(len(self._finished_tasks)):
+            task, result = self._finished_tasks.popleft()
+            if not task.has_ended:
+                self._add_result(task, result)
+                if task.connection.result_bytes >= BATCH_BYTES:
+                    self._send_request(task.connection)
+        for connection in self._connections.values():
+            if connection.result_batches:
+                self._send_request(connection)
 
     def _add_result(self, task: Task, result: Result) -> None:
         now = time.monotonic()
-        task.end_lease()
+        task.has_ended = True
         result.counter = task.lease.counter
         result.fact_id = task.lease.fact_id
-        result.compute_micros = round((now - (task.start_time or now)) * 1e6)
         result.held_micros = round((now - task.received_time) * 1e6)
         connection = task.connection
         if (task.shard, task.term) not in connection.result_batches:
