@@ -1,43 +1,44 @@
 package dev.factd.systemtests.conformance;
 
-import java.io.BufferedReader;
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.factd.protocol.Definition;
-import java.time.Duration;
-import dev.factd.protocol.EvidenceRecord;
-import dev.factd.worker.FactContext;
 import dev.factd.client.FactdClient;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.factd.protocol.ListedFact;
 import dev.factd.client.LookupOptions;
+import dev.factd.client.NoticeConsumer;
+import dev.factd.client.Publisher;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
-import dev.factd.client.NoticeConsumer;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import com.google.common.base.Preconditions;
-import dev.factd.client.Publisher;
-import java.util.Queue;
 import dev.factd.protocol.RepairProgress;
-import com.google.common.base.Splitter;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.WriteOutcome;
-import static com.google.protobuf.ByteString.copyFromUtf8;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
-import com.google.common.collect.Streams;
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Exposes the Java SDK to the conformance suite. conformance/README.md describes the protocol. */
 public final class JavaDriver {
@@ -49,9 +50,11 @@ public final class JavaDriver {
   private NoticeConsumer consumer;
 
   private JavaDriver(Duration timeout) throws IOException {
-    options = ClientOptions.of(System.getenv("FACTD_ENDPOINTS")).withTimeout(timeout)
-        .withCaFile(Path.of(System.getenv("FACTD_CA_FILE")))
-        .withToken(Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))));
+    options =
+        ClientOptions.of(System.getenv("FACTD_ENDPOINTS"))
+            .withTimeout(timeout)
+            .withCaFile(Path.of(System.getenv("FACTD_CA_FILE")))
+            .withToken(Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))));
     client = FactdClient.connect(options);
   }
 
@@ -76,22 +79,33 @@ public final class JavaDriver {
     String name = call.path(1).asText();
     return switch (call.path(0).asText()) {
       case "put" -> client.put(name, toBytes(call.path(2))).getRevision();
-      case "compare_and_set" -> client.compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED;
+      case "compare_and_set" ->
+          client.compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).getOutcome()
+              == WriteOutcome.WRITE_OUTCOME_APPLIED;
       case "get" -> {
         EvidenceRecord record = client.get(name);
         yield record.getVersion() == 0 ? null : record.getValue().toStringUtf8();
       }
-      case "scan_evidence" -> Streams.stream(client.scanEvidence(name)).collect(toMap(EvidenceRecord::getKey, record -> record.getValue().toStringUtf8()));
+      case "scan_evidence" ->
+          Streams.stream(client.scanEvidence(name))
+              .collect(toMap(EvidenceRecord::getKey, record -> record.getValue().toStringUtf8()));
       case "define" -> defineFacts(name, call.path(2));
-      case "lookup" -> formatResults(client.lookupAll(toKeys(call.path(1)), toLookupOptions(call.path(2))));
+      case "lookup" ->
+          formatResults(client.lookupAll(toKeys(call.path(1)), toLookupOptions(call.path(2))));
       case "lookup_consistent" -> {
-        LookupResponse response = client.lookupConsistent(toKeys(call.path(1)), toLookupOptions(call.path(2)));
+        LookupResponse response =
+            client.lookupConsistent(toKeys(call.path(1)), toLookupOptions(call.path(2)));
         yield List.of(response.getRevision(), formatResults(response.getResultsList()));
       }
-      case "scan_facts" -> Streams.stream(client.scanFacts(name)).map(fact -> fact.getDefinition().getKey()).toList();
-      case "list_dependents" -> Streams.stream(client.listDependents(name)).map(ListedFact::getKey).toList();
+      case "scan_facts" ->
+          Streams.stream(client.scanFacts(name))
+              .map(fact -> fact.getDefinition().getKey())
+              .toList();
+      case "list_dependents" ->
+          Streams.stream(client.listDependents(name)).map(ListedFact::getKey).toList();
       case "wait_for_repairs" -> {
-        RepairProgress progress = client.waitForRepairs(call.path(1).asLong(), toDuration(call.path(2)));
+        RepairProgress progress =
+            client.waitForRepairs(call.path(1).asLong(), toDuration(call.path(2)));
         yield List.of(progress.getIsDone(), progress.getFailedCount());
       }
       case "get_started_keys" -> startedKeys;
@@ -109,19 +123,40 @@ public final class JavaDriver {
       case "delete" -> client.delete(name);
       case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
       case "deploy_version" -> client.deployFunctionVersion(name, call.path(2).asInt());
-      case "start_worker" -> worker = Worker.builder(options).register(name, call.path(2).asInt(), toDuration(call.path(4)), this::runScript).slots(call.path(3).asInt()).start();
+      case "start_worker" ->
+          worker =
+              Worker.builder(options)
+                  .register(name, call.path(2).asInt(), toDuration(call.path(4)), this::runScript)
+                  .slots(call.path(3).asInt())
+                  .start();
       case "close_worker" -> worker.close();
-      case "subscribe" -> client.subscribe(SubscribeRequest.newBuilder().setName(name).setPrefix(call.path(2).asText()).setIncludeValues(true).build());
+      case "subscribe" ->
+          client.subscribe(
+              SubscribeRequest.newBuilder()
+                  .setName(name)
+                  .setPrefix(call.path(2).asText())
+                  .setIncludeValues(true)
+                  .build());
       case "unsubscribe" -> client.unsubscribe(name);
-      case "start_consumer" -> consumer = client.consume(name, batch -> handleBatch(batch, call.path(2).asBoolean()));
+      case "start_consumer" ->
+          consumer = client.consume(name, batch -> handleBatch(batch, call.path(2).asBoolean()));
       case "wait_for_consumer" -> consumer.getTermination().join();
       default -> throw new IllegalArgumentException("unknown operation " + call.path(0));
     }
   }
 
   private List<String> defineFacts(String function, JsonNode scripts) {
-    List<Definition> definitions = scripts.propertyStream()
-        .map(script -> Definition.newBuilder().setKey(script.getKey()).setFunction(function).setParameters(toBytes(script.getValue())).build()).toList();
+    List<Definition> definitions =
+        scripts
+            .propertyStream()
+            .map(
+                script ->
+                    Definition.newBuilder()
+                        .setKey(script.getKey())
+                        .setFunction(function)
+                        .setParameters(toBytes(script.getValue()))
+                        .build())
+            .toList();
     return client.defineAll(definitions).getConflictingKeysList();
   }
 
@@ -146,7 +181,8 @@ public final class JavaDriver {
   private ByteString runScript(FactContext context) throws InterruptedException {
     startedKeys.add(context.getKey());
     ByteString value = ByteString.EMPTY;
-    for (String step : Splitter.on(' ').omitEmptyStrings().split(context.getParameters().toStringUtf8())) {
+    for (String step :
+        Splitter.on(' ').omitEmptyStrings().split(context.getParameters().toStringUtf8())) {
       value = value.concat(runStep(context, step));
     }
     return value;
@@ -171,12 +207,22 @@ public final class JavaDriver {
         yield ByteString.EMPTY;
       }
       case "pad" -> copyFromUtf8("x".repeat(Integer.parseInt(argument)));
-      default -> throw new IllegalStateException("outer failure", new ArithmeticException("inner failure"));
+      default ->
+          throw new IllegalStateException(
+              "outer failure", new ArithmeticException("inner failure"));
     };
   }
 
   private static List<String> formatResults(List<LookupResult> results) {
-    return results.stream().map(result -> result.getStatus().name().replace("FACT_STATUS_", "") + " " + result.getValue().toStringUtf8() + result.getMessage()).map(String::strip).toList();
+    return results.stream()
+        .map(
+            result ->
+                result.getStatus().name().replace("FACT_STATUS_", "")
+                    + " "
+                    + result.getValue().toStringUtf8()
+                    + result.getMessage())
+        .map(String::strip)
+        .toList();
   }
 
   private static ByteString toBytes(JsonNode text) {
