@@ -14,7 +14,7 @@ Plain Netty, with a 5-byte frame header and one-way messages.
 | --- | --- |
 | One connection for each lane (barrier, control, bulk) | TCP delivers in order, so on a shared connection a barrier waits behind every byte of a snapshot chunk. HTTP/2 streams share that queue too. |
 | Barrier sockets run on the node loop | The loop that owns the barrier reads the request and writes the reply. An accepted connection moves to that loop after its handshake, so TLS handshakes of unknown callers never run there. |
-| Each node sends only on connections that it opened | There is no tie-break between simultaneous connects, and a refused reconnect is direct evidence that the peer's process has ended. The cost is 6 sockets for each pair of nodes. |
+| Each node sends only on connections that it opened | There is no tie-break between simultaneous connects, and a refused reconnect is direct evidence that the peer's process has ended. The cost is 6 sockets for each pair of nodes. Both nodes still connect, but now [send on one side's connections](message-load.md). |
 | Drop when disconnected or at 128 MiB unsent | Raft and the core retry anyway, and a paused peer must not grow memory. |
 | NIO, not native epoll | It needs no platform detection. Its timers have a resolution of 1 ms, so the node loop passes shorter ones to a timer thread. |
 

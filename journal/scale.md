@@ -1,6 +1,6 @@
 # Scale: the bottleneck at each size
 
-All runs are on the virtual machines of [docs/scaling.md](../docs/scaling.md). Most comparisons are one run of each
+All runs are on the virtual machines of [scale-runs.md](scale-runs.md). Most comparisons are one run of each
 version, not three alternating ones, and the machines are noisy: the same commit recovered from the same storms in
 1.72-1.74x the floor, and five minutes later in 1.40-1.45x. Changes that were made together were not measured apart.
 
