@@ -3,9 +3,10 @@
 
 Usage, from the repository root, with JAVA_HOME set:
   mvn -q -pl raft -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
-  experiments/raft/run.py GROUPS ENTRY_BYTES ENTRIES_IN_FLIGHT [SIGKILL|SIGSTOP]
+  experiments/raft/run.py GROUPS ENTRY_BYTES ENTRIES_IN_FLIGHT|RATE/s [SIGKILL|SIGSTOP]
 """
 
+import collections
 import contextlib
 import glob
 import os
@@ -28,19 +29,20 @@ def find_free_address():
         return f"127.0.0.1:{server.getsockname()[1]}"
 
 
-def read_cpu_seconds(process):
-    with open(f"/proc/{process.pid}/stat") as stat:
-        fields = stat.read().split()
-    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-
-
-def count_wake_ups(process):
-    total = 0
-    for path in glob.glob(f"/proc/{process.pid}/task/*/status"):
-        # A thread may end between the listing and the read.
-        with contextlib.suppress(OSError), open(path) as status:
-            total += sum(int(line.split()[1]) for line in status if line.startswith("voluntary"))
-    return total
+def read_scheduler_counters(processes):
+    """Returns the CPU nanoseconds and the context switches, each by thread name."""
+    cpu_nanos, switch_counts = collections.Counter(), collections.Counter()
+    for process in processes:
+        for task in glob.glob(f"/proc/{process.pid}/task/*"):
+            # A thread may end between the listing and the read.
+            with contextlib.suppress(OSError), open(f"{task}/comm") as comm, open(f"{task}/schedstat") as schedstat:
+                name = comm.read().rstrip("0123456789-#\n")
+                run_nanos, _, switch_count = map(int, schedstat.read().split())
+                # JIT compilation is a cost of the warm-up, not of an entry.
+                if "Compiler" not in name:
+                    cpu_nanos[name] += run_nanos
+                    switch_counts[name] += switch_count
+    return cpu_nanos, switch_counts
 
 
 def read_output(node_id, process, reports, elections):
@@ -62,17 +64,20 @@ def collect_reports(processes, reports):
 
 
 def measure_window(processes, reports, entry_bytes):
-    start_cpu_seconds = sum(map(read_cpu_seconds, processes))
-    start_wake_up_count = sum(map(count_wake_ups, processes))
+    start_cpu_nanos, start_switch_counts = read_scheduler_counters(processes)
     time.sleep(WINDOW_SECONDS)
     rows = collect_reports(processes, reports)
-    cores = (sum(map(read_cpu_seconds, processes)) - start_cpu_seconds) / WINDOW_SECONDS / 3
-    rate = sum(row[0] for row in rows) / WINDOW_SECONDS
-    wake_ups_per_second = (sum(map(count_wake_ups, processes)) - start_wake_up_count) / WINDOW_SECONDS
+    cpu_nanos, switch_counts = read_scheduler_counters(processes)
+    cpu_seconds = (cpu_nanos - start_cpu_nanos).total() / 1e9
+    switch_counts -= start_switch_counts
+    cores = cpu_seconds / WINDOW_SECONDS / 3
+    entry_count = sum(row[0] for row in rows)
+    rate = entry_count / WINDOW_SECONDS
     worst_ms = [max(row[column] for row in rows) / 1e6 for column in (1, 2, 4, 5)]
     print(
         f"{rate:.0f} entries/s, {rate * entry_bytes / 1e6:.0f} MB/s, {cores:.2f} cores per node,",
-        f"{wake_ups_per_second / rate:.1f} wake-ups per entry,",
+        f"{cpu_seconds * 1e6 / entry_count:.0f} us and {switch_counts.total() / entry_count:.1f} switches per entry",
+        {name: round(count / entry_count, 1) for name, count in switch_counts.most_common(6)},
         "p50/p99 ms to apply: leader {:.2f}/{:.2f}, follower {:.2f}/{:.2f}".format(*worst_ms),
     )
 

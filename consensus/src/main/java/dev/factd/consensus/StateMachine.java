@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
-/** Consumes a replicated log. All methods but {@link #readSnapshot} run on the group's executor. */
+/** Consumes a replicated log. Methods run on the group's executor unless they say otherwise. */
 public interface StateMachine {
   /** Applies a committed entry. Indexes increase, with gaps. Nobody modifies {@code payload}. */
   void applyEntry(long logIndex, long term, byte[] payload);
@@ -35,6 +35,15 @@ public interface StateMachine {
    * snapshot at log index {@code epoch}, which every replica loads. See {@link RecoveryEpoch}.
    */
   default void startEpoch(long epoch) {}
+
+  /**
+   * Returns whether requests wait for followers to apply entries. If not, a busy leader saves
+   * messages and syncs by letting its followers lag by about 20 ms. The result is constant, and any
+   * thread may call this.
+   */
+  default boolean needsCurrentFollowers() {
+    return false;
+  }
 
   /** Captures the state after the entries applied so far. At most one capture is open at a time. */
   Snapshot captureSnapshot();

@@ -25,6 +25,7 @@ final class Delivery {
   record Entry(long index, long term, byte[] payload) {}
 
   private final StateMachine stateMachine;
+  private final boolean needsCurrentFollowers;
   private final Executor executor;
   private final GroupThread thread;
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
@@ -37,6 +38,7 @@ final class Delivery {
 
   Delivery(GroupDefinition definition, GroupThread thread) {
     stateMachine = definition.stateMachine();
+    needsCurrentFollowers = stateMachine.needsCurrentFollowers();
     executor = definition.executor();
     this.thread = thread;
   }
@@ -47,6 +49,12 @@ final class Delivery {
 
   @Nullable Members getReportedMembers() {
     return reportedMembers;
+  }
+
+  /** Returns the voters, or none if the state machine needs each commit on each of them at once. */
+  List<Integer> listBatchableVoters() {
+    Members members = reportedMembers;
+    return members == null || needsCurrentFollowers ? List.of() : members.voters();
   }
 
   /** Applies a batch of {@code batchBytes}. Blocks while the executor is too far behind. */

@@ -1,11 +1,13 @@
 package dev.factd.raft;
 
+import com.alipay.sofa.jraft.util.Utils;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
+import dev.factd.raft.rpc.FollowerBatcher;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ final class Leadership {
   private static final long NO_TERM = -1;
 
   final LearnerBatcher learners;
+  final FollowerBatcher followers;
 
   private final int nodeId;
   private final RaftNode node;
@@ -43,6 +46,9 @@ final class Leadership {
     this.delivery = delivery;
     this.thread = thread;
     this.learners = new LearnerBatcher(channel, delivery);
+    this.followers =
+        new FollowerBatcher(
+            channel, delivery::listBatchableVoters, Utils::monotonicMs, thread::schedule);
   }
 
   /** Starts to accept appends for {@code term}, and for no other. Any thread may call it. */
@@ -88,7 +94,7 @@ final class Leadership {
       announcedIndex = position.index();
       for (int recipient : recipients) {
         if (recipient != nodeId && (hasLargeEntry || !learners.isBatched(recipient))) {
-          channel.sendMessage(recipient, notice);
+          followers.sendNotice(recipient, notice);
         }
       }
     }
@@ -107,6 +113,8 @@ final class Leadership {
           open(NO_TERM);
         }
       }
+      // The transfer waits until voter has the whole log.
+      followers.flushMessages();
     }
   }
 

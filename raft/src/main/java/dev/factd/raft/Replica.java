@@ -17,6 +17,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.jraft.ReplicatorMonitor;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
+import dev.factd.raft.rpc.FollowerBatcher;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
@@ -239,7 +240,8 @@ final class Replica {
   }
 
   private NodeOptions createOptions() {
-    NodeOptions options = new TransportNodeOptions(channel, rejoin::mayCampaign);
+    NodeOptions options =
+        new TransportNodeOptions(channel, leadership.followers, rejoin::mayCampaign);
     options.setFsm(applier);
     options.setServiceFactory(new StorageFactory());
     options.setInitialConf(Peers.toConfiguration(definition.knownMembers().members()));
@@ -259,7 +261,7 @@ final class Replica {
     raftOptions.setElectionHeartbeatFactor(5);
     raftOptions.setMaxBodySize(1 << 20);
     raftOptions.setMaxAppendBufferSize(4 << 20);
-    raftOptions.setMaxReplicatorInflightMsgs(8);
+    raftOptions.setMaxReplicatorInflightMsgs(FollowerBatcher.MAX_REQUEST_COUNT);
     raftOptions.setDisruptorBufferSize(2048);
     return options;
   }

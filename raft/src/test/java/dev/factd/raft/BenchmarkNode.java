@@ -13,15 +13,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /**
  * One of three processes that experiments/raft/run.py starts. Each group that it leads keeps a
- * fixed number of entries in flight. An entry holds the time of its append, from a clock that the
- * processes of one Linux machine share.
+ * fixed number of entries in flight, or appends at random times at a mean rate. An entry holds the
+ * time of its append, from a clock that the processes of one Linux machine share.
  */
 final class BenchmarkNode implements StateMachine {
   private static final Recorder LEADER_LATENCY = new Recorder(3);
@@ -31,15 +33,22 @@ final class BenchmarkNode implements StateMachine {
   private final int groupId;
   private final int entryBytes;
   private final int inFlightCount;
+  private final int entriesPerSecond;
+  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private long leaderTerm = -1;
 
-  private BenchmarkNode(int groupId, int entryBytes, int inFlightCount) {
+  private BenchmarkNode(int groupId, int entryBytes, String load) {
     this.groupId = groupId;
     this.entryBytes = entryBytes;
-    this.inFlightCount = inFlightCount;
+    boolean isRate = load.endsWith("/s");
+    inFlightCount = isRate ? 0 : Integer.parseInt(load);
+    entriesPerSecond = isRate ? Integer.parseInt(load.replace("/s", "")) : 0;
   }
 
-  /** Arguments: node id, directory, groups, entry bytes, entries in flight, three addresses. */
+  /**
+   * Arguments: node id, directory, groups, entry bytes, entries in flight or "RATE/s", three
+   * addresses.
+   */
   public static void main(String[] args) throws Exception {
     TestNode node =
         new TestNode(
@@ -59,12 +68,14 @@ final class BenchmarkNode implements StateMachine {
         });
     Members members = new Members(List.of(0, 1, 2), List.of());
     for (int groupId = 0; groupId < Integer.parseInt(args[2]); groupId++) {
-      BenchmarkNode state =
-          new BenchmarkNode(groupId, Integer.parseInt(args[3]), Integer.parseInt(args[4]));
-      Executor executor = Executors.newSingleThreadExecutor();
+      BenchmarkNode state = new BenchmarkNode(groupId, Integer.parseInt(args[3]), args[4]);
       state.group.complete(
           node.consensus.openGroup(
-              groupId, CommittedMembers.createFounding(members), groupId % 3, state, executor));
+              groupId,
+              CommittedMembers.createFounding(members),
+              groupId % 3,
+              state,
+              state.executor));
     }
     while (System.in.read() >= 0) {
       System.out.println(
@@ -89,11 +100,20 @@ final class BenchmarkNode implements StateMachine {
         .append(leaderTerm, ByteBuffer.allocate(entryBytes).putLong(System.nanoTime()).array());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure shows as a rate of 0.
+  private void appendAtRate(long term) {
+    if (term == leaderTerm && entriesPerSecond > 0) {
+      appendEntry();
+      double delayNanos = ThreadLocalRandom.current().nextExponential() * 1e9 / entriesPerSecond;
+      executor.schedule(() -> appendAtRate(term), (long) delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
   @Override
   public void applyEntry(long logIndex, long term, byte[] payload) {
     long latencyNanos = System.nanoTime() - ByteBuffer.wrap(payload).getLong();
     (term == leaderTerm ? LEADER_LATENCY : FOLLOWER_LATENCY).recordValue(latencyNanos);
-    if (term == leaderTerm) {
+    if (term == leaderTerm && inFlightCount > 0) {
       appendEntry();
     }
   }
@@ -102,6 +122,7 @@ final class BenchmarkNode implements StateMachine {
   public void onLeaderStart(long term) {
     System.out.println("leader " + groupId + " " + System.nanoTime());
     leaderTerm = term;
+    appendAtRate(term);
     for (int index = 0; index < inFlightCount; index++) {
       appendEntry();
     }

@@ -320,6 +320,12 @@ public final class RootReplica implements StateMachine {
     members = committed.members();
   }
 
+  /** A barrier waits until the local replica has applied the leader's commits. */
+  @Override
+  public boolean needsCurrentFollowers() {
+    return true;
+  }
+
   @Override
   public void onCaughtUp() {
     isCaughtUp = true;

@@ -13,6 +13,7 @@ import dev.factd.transport.PeerTransport;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * The calls and messages of one replica. Any thread may send; callbacks run on the group thread,
  * and never inside the sending method.
  */
-public final class GroupChannel {
+public final class GroupChannel implements FollowerBatcher.Sender {
   public static final int TRANSPORT_CHANNEL = 10;
 
   /** The timeout of entries, snapshot chunks, and a snapshot installation between keep-alives. */
@@ -44,6 +45,7 @@ public final class GroupChannel {
   private final int groupId;
   private final PeerTransport transport;
   private final Executor groupThread;
+  private final Map<Integer, SendWindow> windows = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
 
   /** Starts at random, so that a response to a call from before a restart matches no call. */
@@ -68,12 +70,25 @@ public final class GroupChannel {
     return transport.getNodeCount();
   }
 
+  @Override
   public void sendMessage(int nodeId, Message message) {
     sendFrame(nodeId, new Frame(groupId, 0, false, message));
   }
 
   public void sendResponse(int nodeId, long callId, Message response) {
     sendFrame(nodeId, new Frame(groupId, callId, true, response));
+  }
+
+  @Override
+  public void sendEntries(int nodeId, AppendEntriesRequest request, InvokeCallback callback) {
+    SendWindow window = windows.computeIfAbsent(nodeId, _ -> new SendWindow());
+    int bytes = request.getSerializedSize();
+    InvokeCallback releasingCallback =
+        (result, error) -> {
+          window.release(bytes);
+          callback.complete(result, error);
+        };
+    window.submit(bytes, () -> startCall(nodeId, request, BULK_TIMEOUT_MILLIS, releasingCallback));
   }
 
   void startCall(int nodeId, Message request, long timeoutMillis, InvokeCallback callback) {

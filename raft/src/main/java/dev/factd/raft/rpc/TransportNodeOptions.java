@@ -6,11 +6,14 @@ import java.util.function.BooleanSupplier;
 /** Carries a replica's channel to the RPC client that SOFAJRaft creates for it. */
 public final class TransportNodeOptions extends NodeOptions {
   final GroupChannel channel;
+  final FollowerBatcher followers;
   final BooleanSupplier mayCampaign;
 
   /** Requests for votes and pre-votes are dropped while {@code mayCampaign} returns false. */
-  public TransportNodeOptions(GroupChannel channel, BooleanSupplier mayCampaign) {
+  public TransportNodeOptions(
+      GroupChannel channel, FollowerBatcher followers, BooleanSupplier mayCampaign) {
     this.channel = channel;
+    this.followers = followers;
     this.mayCampaign = mayCampaign;
     setRpcDefaultTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
     setRpcInstallSnapshotTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);

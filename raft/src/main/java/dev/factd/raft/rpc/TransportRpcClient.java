@@ -8,11 +8,10 @@ import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * SOFAJRaft never blocks to connect; a call to a disconnected peer fails at once instead.
  */
 final class TransportRpcClient implements RpcClient {
-  private final Map<Integer, SendWindow> windows = new ConcurrentHashMap<>();
   private volatile @Nullable TransportNodeOptions options;
 
   @Override
@@ -43,20 +41,11 @@ final class TransportRpcClient implements RpcClient {
     }
     int nodeId = Peers.toNodeId(endpoint);
     Message message = (Message) request;
-    if (!GroupChannel.isBulk(message)) {
+    if (message instanceof AppendEntriesRequest append && GroupChannel.isBulk(append)) {
+      nodeOptions.followers.sendEntries(nodeId, append, callback);
+    } else {
       nodeOptions.channel.startCall(nodeId, message, timeoutMillis, callback);
-      return;
     }
-    SendWindow window = windows.computeIfAbsent(nodeId, key -> new SendWindow());
-    int bytes = message.getSerializedSize();
-    InvokeCallback releasingCallback =
-        (result, error) -> {
-          window.release(bytes);
-          callback.complete(result, error);
-        };
-    window.submit(
-        bytes,
-        () -> nodeOptions.channel.startCall(nodeId, message, timeoutMillis, releasingCallback));
   }
 
   @Override
