@@ -1,6 +1,5 @@
 package dev.factd.raft;
 
-import com.alipay.sofa.jraft.util.Utils;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** What a replica does as the leader. Runs on the group thread unless a method says otherwise. */
@@ -48,7 +48,10 @@ final class Leadership {
     this.learners = new LearnerBatcher(channel, delivery);
     this.followers =
         new FollowerBatcher(
-            channel, delivery::listBatchableVoters, Utils::monotonicMs, thread::schedule);
+            channel,
+            delivery::listBatchableVoters,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            thread::schedule);
   }
 
   /** Starts to accept appends for {@code term}, and for no other. Any thread may call it. */
