@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.KeyHash;
 import java.util.Arrays;
 
 /**
@@ -81,10 +82,10 @@ public final class Closure {
     return -1;
   }
 
-  /** Starts to load the table's versions of the first entries into the cache. */
+  /** Starts to load the table's versions of the first evidence entries into the cache. */
   void prefetchVersions(EvidenceTable evidence) {
     for (int index = 0; index < Math.min(entryCount, 64); index++) {
-      evidence.prefetchVersion(getHash(index));
+      if (KeyHash.getKind(getHash(index)) == KeyHash.EVIDENCE) { evidence.prefetchVersion(getHash(index)); }
     }
   }
 
@@ -96,14 +97,16 @@ public final class Closure {
   }
 
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
-  public long findChangedEntry(EvidenceTable evidence) {
+  public long findChangedEntry(EvidenceTable evidence) { return findChangedEntry(evidence, true); }
+
+  /** Skips the entries of facts and functions unless {@code checksDefinitions}. */
+  long findChangedEntry(EvidenceTable evidence, boolean checksDefinitions) {
     prefetchVersions(evidence);
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);
-      if (evidence.getVersion(hash) > decodeVersion(versions.readVarint())) {
-        return hash;
-      }
+      long version = decodeVersion(versions.readVarint());
+      if ((checksDefinitions || KeyHash.getKind(hash) == KeyHash.EVIDENCE) && evidence.getVersion(hash) > version) { return hash; }
     }
     return 0;
   }

@@ -2,13 +2,15 @@ package dev.factd.core.fact;
 
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.KeyHash;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import java.util.Arrays;
 
 /** Merges closures. Where versions of a key disagree, the oldest counts. One thread reuses it. */
 public final class ClosureBuilder {
   // Up to this size, insertion keeps the entries sorted and distinct.
-  private static final int INSERTION_LIMIT = 64;
+  private static final int INSERTION_LIMIT = 160;
 
   private final ByteWriter writer = new ByteWriter();
   private final LongRBTreeSet segmentIds = new LongRBTreeSet();
@@ -34,20 +36,13 @@ public final class ClosureBuilder {
       isSorted = false;
       return;
     }
-    int index = count;
-    while (index > 0 && hashes[index - 1] > hash) {
-      index--;
-    }
-    if (index > 0 && hashes[index - 1] == hash) {
-      versions[index - 1] = Math.min(versions[index - 1], version);
-      return;
-    }
-    for (int target = count++; target > index; target--) {
-      hashes[target] = hashes[target - 1];
-      versions[target] = versions[target - 1];
-    }
-    hashes[index] = hash;
-    versions[index] = version;
+    // The first closure that is added arrives in order.
+    int index = count == 0 || hashes[count - 1] < hash ? ~count : Arrays.binarySearch(hashes, 0, count, hash);
+    if (index >= 0) { versions[index] = Math.min(versions[index], version); return; }
+    index = ~index;
+    System.arraycopy(hashes, index, hashes, index + 1, count - index);
+    System.arraycopy(versions, index, versions, index + 1, count++ - index);
+    hashes[index] = hash; versions[index] = version;
   }
 
   public void addSegment(long segmentId) {
@@ -69,6 +64,11 @@ public final class ClosureBuilder {
     sortEntries();
     return count + segmentIds.size();
   }
+
+  /** Returns the number of distinct entries and segments that every check of the closure reads. */
+  public int countEvidenceAndSegments() { sortEntries(); int total = segmentIds.size();
+    for (int index = 0; index < count; index++) { total += KeyHash.getKind(hashes[index]) == KeyHash.EVIDENCE ? 1 : 0; }
+    return total; }
 
   /** Returns the closure, and empties the builder. */
   public Closure takeClosure() {

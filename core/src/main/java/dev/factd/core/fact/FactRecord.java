@@ -210,9 +210,10 @@ public final class FactRecord {
 
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
   public long findChangedEntry(EvidenceTable evidence) {
-    long changedHash = getListedClosure().findChangedEntry(evidence);
     // Every entry was current at validatedRevision.
-    return changedHash != 0 || evidence.getNewestDefinitionRevision() <= validatedRevision
+    boolean checksDefinitions = evidence.getNewestDefinitionRevision() > validatedRevision;
+    long changedHash = getListedClosure().findChangedEntry(evidence, checksDefinitions);
+    return changedHash != 0 || !checksDefinitions
         ? changedHash
         : findImpliedEntry((entryHash, used) -> evidence.getVersion(entryHash) > used);
   }

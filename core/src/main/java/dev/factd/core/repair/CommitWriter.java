@@ -22,8 +22,10 @@ final class CommitWriter {
   /** The result of {@link #writeCommit} if the commit was written. No key has this hash. */
   static final long COMMITTED = 0;
 
-  // A larger closure becomes a segment, which dependents refer to instead of copying it.
-  private static final int MAX_INLINE_CLOSURE_SIZE = 40;
+  // A larger closure becomes a segment, which dependents refer to instead of copying it. Facts and
+  // functions have a higher limit, since a check skips them unless a definition has changed.
+  private static final int MAX_INLINE_CHECKED_COUNT = 40;
+  private static final int MAX_INLINE_CLOSURE_SIZE = 128;
 
   private final LeaderTerm term;
   private final DependencyIndex index;
@@ -47,7 +49,7 @@ final class CommitWriter {
       Task task, FactRecord stored, Computation computation, ByteString value, long counter) {
     long revision = term.evidence().getRevision();
     computation.addTo(builder);
-    boolean isWide = builder.getSize() > MAX_INLINE_CLOSURE_SIZE;
+    boolean isWide = builder.getSize() > MAX_INLINE_CLOSURE_SIZE || builder.countEvidenceAndSegments() > MAX_INLINE_CHECKED_COUNT;
     byte[] encoding = builder.takeBytes();
     Closure closure = new Closure(encoding, 0);
     if (!term.store().getSegments().isCurrent(closure, computation.changeCount())) {
