@@ -1,11 +1,13 @@
 package dev.factd.core.node;
 
+import com.google.common.collect.Iterables;
 import dev.factd.core.admission.Admission;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
@@ -19,6 +21,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
@@ -86,16 +89,15 @@ final class WorkStream implements Session<WorkRequest> {
     long amount = byteCount + 128;
     admission.acquire(amount);
     long arrivalNanos = worker.getLastMessageNanos();
-    replica.runAsConfirmedLeader(
-        leader -> {
+    Consumer<ShardLeader> receive = leader -> {
           admission.release(amount);
           leader.getRepairs().receiveResults(worker, batch, arrivalNanos);
-        },
-        _ -> {
+        }; Consumer<RequestException> refuse = _ -> {
           admission.release(amount);
           replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
-          refuseResults(batch);
-        });
+          refuseResults(batch); };
+    // The log itself fences a first commit. Every other answer relies on the leader's memory.
+    if (Iterables.all(batch.getResultsList(), result -> result.getKind() == ResultKind.RESULT_KIND_COMMIT && !result.getIsRetry())) { replica.runAsLeaderAfterBarrier(receive, refuse); } else { replica.runAsConfirmedLeader(receive, refuse); }
   }
 
   private void refuseResults(ResultBatch batch) {

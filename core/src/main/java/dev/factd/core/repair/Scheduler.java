@@ -18,7 +18,7 @@ final class Scheduler {
    * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
    * clock: the commit has a check of its own.
    */
-  private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LeaderTerm term;
   private final RepairHost host;
@@ -63,10 +63,10 @@ final class Scheduler {
       boolean hasWorker = task.function.getWorkerCount() > 0;
       Offer offer = hasWorker ? workers.findOffer(task.function, now) : null;
       if (hasWorker && offer == null) {
-        queue.skipGroup();
-      } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
-        requestConfirmation();
-        break;
+        queue.skipGroup(); continue; }
+      // The next check starts early, so that a busy leader never waits for one.
+      if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS / 4) { requestConfirmation(); }
+      if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) { break;
       } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
         starter.startTask(task, offer, now);
       } else {

@@ -193,22 +193,22 @@ public final class ShardReplica implements StateMachine {
    */
   public void runAsConfirmedLeader(
       Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
-    confirmAndRun(loop, action, onRefusal);
-  }
+    runAfterBarrier(loop, true, action, onRefusal); }
+
+  /** Like {@link #runAsConfirmedLeader}, without the leadership check. It suits an action that only appends to the log, since the entries of a deposed leader never commit. */
+  public void runAsLeaderAfterBarrier(Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) { runAfterBarrier(loop, false, action, onRefusal); }
 
   /** Serves a request as a confirmed leader. A lookup overtakes the queued work of a storm. */
   public void receiveRequest(
       ShardRequest request,
       Consumer<ShardReply.Builder> replier,
       Consumer<RequestException> onRefusal) {
-    confirmAndRun(
-        request.hasLookup() ? loop::executeUrgently : loop,
+    runAfterBarrier(request.hasLookup() ? loop::executeUrgently : loop, true,
         current -> current.requests.receiveRequest(request, replier),
         onRefusal);
   }
 
-  private void confirmAndRun(
-      Executor executor, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+  private void runAfterBarrier(Executor executor, boolean checksLeadership, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
     ShardLeader claimant = leader;
     if (claimant == null) {
       onRefusal.accept(createNotLeaderError(shard));
@@ -235,8 +235,8 @@ public final class ShardReplica implements StateMachine {
             onRefusal.accept(createNotLeaderError(shard));
           }
         };
-    host.getBarrier()
-        .awaitAsLeader(
+    if (!checksLeadership) { host.getBarrier().await(() -> executor.execute(confirmed), onRefusal); return; }
+host.getBarrier().awaitAsLeader(
             new Barrier.LeaderClaim(
                 LeaderDirectory.getGroupId(shard), term, members.members().voters()),
             () -> executor.execute(confirmed),
