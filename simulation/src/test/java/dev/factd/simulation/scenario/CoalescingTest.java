@@ -93,6 +93,28 @@ class CoalescingTest {
     }
   }
 
+  @SeededTest
+  void backlogHoldsWritesForAtMostOneSecond(long seed) {
+    try (TestCluster context = startSlowRepairs(seed)) {
+      for (int index = 0; index < 400; index++) { context.defineFact("quote/" + index, createProgram(Integer.MAX_VALUE, 200, Key.ofFact(index < 200 ? "cost" : "quote/" + (index - 200)))); }
+      context.runFor(10_000);
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isBetween(900, 1_100);
+    }
+  }
+
+  @SeededTest
+  void fullOutboxHoldsNoWrite(long seed) {
+    try (TestCluster context = new TestCluster(seed, 1, 1, 60_000)) {
+      context.auditSubscriber.setAbsent(true);
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isZero();
+      assertThat(context.lookupFact(0, "quote").getMessage()).contains("audit");
+      context.auditSubscriber.setAbsent(false);
+    }
+  }
+
   private static TestCluster startSlowRepairs(long seed) {
     TestCluster context = new TestCluster(seed);
     context.defineFact("cost", createProgram(Integer.MAX_VALUE, 200, Key.ofEvidence("rate")));

@@ -73,7 +73,9 @@ final class ManualWorker {
     stream.sendRequest(WorkRequest.newBuilder().setCapacityPerShard(capacity).build());
   }
 
-  void close() {
+  void setSlotCount(int slotCount) { stream.sendRequest(WorkRequest.newBuilder().setSlotCount(slotCount).build()); }
+
+void close() {
     stream.close();
   }
 

@@ -1,0 +1,119 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
+import dev.factd.simulation.client.Job;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the slots. */
+class FaultyWorkerTest {
+  private static final String OTHER_FUNCTION = "other";
+
+  @SeededTest
+  void workerThatAlwaysThrowsIsEjectedAndLaterReadmitted(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = defineFacts(context, FUNCTION, 1_500, 20);
+      ManualWorker broken = new ManualWorker(context, SHARD_LEADER);
+      broken.setCapacity(2);
+      context.startWorker();
+      int failureCount = 0;
+      while (countCommittedFacts(context, keys) < keys.size()) {
+        for (context.runFor(2); broken.hasJob(); failureCount++) {
+          var _ = broken.sendResult(broken.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL));
+        }
+      }
+      assertThat(failureCount).isBetween(3, 100);
+
+      context.putEvidence("rate", 1);
+      for (int count = 0; count < 20; count++) {
+        assertThat(broken.commitJob(broken.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      }
+    }
+  }
+
+  @SeededTest
+  void functionThatBlocksHeartbeatsCommits(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      List<Outcome> outcomes = new ArrayList<>();
+      ManualWorker next = new ManualWorker(context, SHARD_LEADER);
+      for (int count = 0; count < 2; count++) {
+        ManualWorker blocked = next;
+        Job job = blocked.takeJob();
+        next = new ManualWorker(context, SHARD_LEADER);
+        blocked.stopGrants();
+        blocked.stopHeartbeats();
+        context.runFor(1_200);
+        outcomes.add(blocked.commitJob(job));
+      }
+      assertThat(outcomes).containsExactly(Outcome.OUTCOME_TOKEN_SUPERSEDED, Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void slowFunctionDoesNotStarveTheRestOfItsChange(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> slowKeys = defineFacts(context, OTHER_FUNCTION, 200, 2_000);
+      List<String> fastKeys = defineFacts(context, FUNCTION, 1_000, 1);
+      context.startWorker();
+      context.waitUntil(() -> countCommittedFacts(context, fastKeys.subList(990, 1_000)) == 10);
+      assertThat(countCommittedFacts(context, slowKeys)).isLessThanOrEqualTo(16);
+    }
+  }
+
+  @SeededTest
+  void crashesOfOneFunctionShareOneBackoff(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      defineFacts(context, OTHER_FUNCTION, 12, 1);
+      int crashCount = 0;
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      for (int step = 0; step < 3_000; step++) {
+        context.runFor(20);
+        if (worker.hasJob()) {
+          crashCount++;
+          worker.close();
+          worker = new ManualWorker(context, SHARD_LEADER);
+        }
+      }
+      assertThat(crashCount).as("crashes in 60 s").isBetween(3, 6);
+    }
+  }
+
+  @SeededTest
+  void declaredSlotsGetPrefetchOnlyForAShortFunction(long seed) {
+    assertThat(countLeasesOfFourSlots(seed, 5_000)).isBetween(4L, 5L);
+    assertThat(countLeasesOfFourSlots(seed, 2)).isBetween(20L, 40L);
+  }
+
+  private static long countLeasesOfFourSlots(long seed, long computeMillis) {
+    try (TestCluster context = new TestCluster(seed)) {
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.setCapacity(1_000);
+      worker.setSlotCount(4);
+      defineFacts(context, FUNCTION, 100, computeMillis);
+      IntStream.range(0, 10).forEach(_ -> worker.commitJob(worker.takeJob()));
+      return context.getStatus(SHARD_LEADER).getShards(0).getLeader().getLeaseCount();
+    }
+  }
+
+  private static List<String> defineFacts(TestCluster context, String function, int factCount, long computeMillis) {
+    context.functionVersions.put(function, 1);
+    List<Program.Step> steps = List.of(new Program.Read(Key.ofEvidence("rate")));
+    List<String> keys = IntStream.range(0, factCount).mapToObj(index -> function + "/" + index).toList();
+    keys.forEach(key -> context.defineFact(key, new Program(function, steps, Integer.MAX_VALUE, computeMillis * MILLISECOND)));
+    return keys;
+  }
+
+  private static long countCommittedFacts(TestCluster context, List<String> keys) {
+    return keys.stream().filter(key -> !context.cluster.getHistory().getNotices(key).isEmpty()).count();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Network.PEER_CHANNEL;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.List;
+
+/** Facts whose inputs are in the shard of another leader. */
+class InputDeliveryTest {
+  @SeededTest
+  void dependentOfASlowInputRunsOnce(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      List<String> keys = defineChain(context, 15_000);
+      int earlierCount = context.cluster.getHistory().getLeasedKeys().size();
+      context.putEvidence("rate", 1);
+      context.waitUntilValid(keys.getLast());
+      assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(earlierCount)).isEqualTo(keys);
+    }
+  }
+
+  @SeededTest
+  void lostUpdateIsRequestedAgain(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      List<String> keys = defineChain(context, 300);
+      context.putEvidence("rate", 1);
+      context.runFor(200);
+      context.network.dropMessages(matchNode(0, PEER_CHANNEL));
+      context.runFor(300);
+      assertThat(context.cluster.getHistory().getNotices(keys.getLast())).hasSize(1);
+      context.healNetwork();
+      assertThat(context.collectNotices(keys.getLast())).hasSize(2);
+    }
+  }
+
+  /** The first fact waits for its former input, which now reads the first. */
+  @SeededTest
+  void reversedDependencyIsNoCycle(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      String first = context.findKey("first", 0);
+      String second = context.findKey("second", 1);
+      Key mode = Key.ofEvidence("mode");
+      context.putEvidence("mode", 0);
+      defineBranch(context, first, new Program.Branch(mode, Key.ofFact(second), mode));
+      defineBranch(context, second, new Program.Branch(mode, mode, Key.ofFact(first)));
+      context.startWorker();
+      context.waitUntilValid(first);
+      context.putEvidence("mode", 1);
+      context.waitUntilValid(second);
+      assertThat(context.collectNotices(first)).hasSize(2);
+      assertThat(context.collectNotices(second)).hasSize(2);
+    }
+  }
+
+  private static TestCluster createCluster(long seed) {
+    TestCluster context = new TestCluster(seed, 2);
+    context.electLeader(SHARD_GROUP + 1, 0);
+    return context;
+  }
+
+  private static void defineBranch(TestCluster context, String key, Program.Step branch) {
+    context.defineFact(key, new Program(FUNCTION, List.of(branch), 1_000, MILLISECOND));
+  }
+
+  /** Returns an input that takes {@code computeMillis} and its dependent, both VALID. */
+  private static List<String> defineChain(TestCluster context, long computeMillis) {
+    String cost = context.findKey("cost", 0);
+    String quote = context.findKey("quote", 1);
+    context.defineFact(cost, createProgram(Integer.MAX_VALUE, computeMillis, Key.ofEvidence("rate")));
+    context.defineFact(quote, Key.ofFact(cost));
+    context.startWorker();
+    context.waitUntilValid(quote);
+    return List.of(cost, quote);
+  }
+}
