@@ -111,12 +111,12 @@ final class TaskStarter {
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
     } else {
       queue.recordStart(function.getMeanComputeNanos());
-      boolean hasFailedThere = task.attempt != null && offer.equals(task.attempt.failedOffer);
+      Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
       leases.grant(
           task,
           record,
           computation,
-          hasFailedThere ? workers.findAlternative(offer, now) : offer,
+          failed == null ? offer : workers.findAlternative(failed, offer, now),
           now);
     }
   }

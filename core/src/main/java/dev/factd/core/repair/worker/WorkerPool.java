@@ -148,12 +148,12 @@ public final class WorkerPool {
   }
 
   /**
-   * Returns another worker's offer of the same function, or else {@code failed}. It may exceed that
+   * Returns the next usable offer after {@code failed}, so that retries visit every worker, or else {@code fallback}. It may exceed that
    * worker's window, because a worker that fails at once is often the only one with room.
    */
-  public Offer findAlternative(Offer failed, long now) {
-    List<Offer> offers = failed.function.offers;
-    int startIndex = term.random().nextInt(offers.size());
+  public Offer findAlternative(Offer failed, Offer fallback, long now) {
+    List<Offer> offers = fallback.function.offers;
+    int startIndex = offers.indexOf(failed) + 1;
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
@@ -162,7 +162,7 @@ public final class WorkerPool {
         return offer;
       }
     }
-    return failed;
+    return fallback;
   }
 
   /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
