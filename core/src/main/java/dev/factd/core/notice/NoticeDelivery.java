@@ -29,6 +29,9 @@ import java.util.function.LongSupplier;
  * the shard loop. See journal/notice-delivery.md.
  */
 public final class NoticeDelivery {
+// The notices of a node's shards then share one message, and one acknowledgement.
+private static final long MIN_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long MAX_WINDOW_BYTES = 4 << 20;
   private static final long TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long CACHE_BYTES = 2 << 20;
@@ -206,7 +209,7 @@ public final class NoticeDelivery {
             feeds.size() == 1 ? this::readBatchAfter : batches::getUnchecked,
             lastVersion,
             NoticeBatcher.BATCH_BYTES,
-            2 * flushIntervalNanos.getAsLong(),
+            Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),
             loop.getNanoTime());
       }
     }

@@ -19,7 +19,10 @@ final class CauseTable {
   /** Most repairs of a single change end within this time, and need no report. */
   private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  private final LeaderTerm term;
+  /** Repairs that end within this time need no hold above the default. */
+private static final long MIN_CHAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+private final LeaderTerm term;
   // In order of expiryNanos.
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
@@ -92,9 +95,7 @@ final class CauseTable {
       Cause cause = iterator.next();
       if (!cause.isActive()) {
         iterator.remove();
-      } else if (cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS) {
-        report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis);
-      }
+      } else if (cause.isChurning || now - cause.changedNanos >= MIN_CHAIN_NANOS) { report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis); } else if (now - cause.changedNanos >= MIN_REPORTED_NANOS) { report.addCausesBuilder().setKeyHash(cause.keyHash); }
     }
     return report.build();
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * behind the loop's other work, so a leader never grants leases faster than it validates results.
  */
 final class Scheduler {
-  private static final int STEP_SIZE = 128;
+  private static final int STEP_SIZE = 48;
 
   /**
    * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
@@ -74,7 +74,7 @@ final class Scheduler {
       }
     }
     hasBacklog = queue.restoreGroups() || count == STEP_SIZE;
-    workers.sendLeases();
+    workers.sendLeases(now);
     if (count == STEP_SIZE) {
       requestStep();
     }

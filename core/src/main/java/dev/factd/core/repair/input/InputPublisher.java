@@ -1,11 +1,11 @@
 package dev.factd.core.repair.input;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.fact.SegmentTransfer;
 import dev.factd.core.log.LeaderTerm;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * record, and checks it again when it commits.
  */
 public final class InputPublisher {
-  private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
+  private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024; private static final int STEP_SIZE = 128;
 
   /** The repairs of this shard. */
   public interface Repairs {
@@ -180,22 +180,18 @@ public final class InputPublisher {
 
   /** The fact's record has applied, or the status of its repair has changed. */
   public void onStatusChange(long factHash) {
-    if (subscriptions.containsKey(factHash)) {
-      changedHashes.add(factHash);
+    List<Subscription> list = subscriptions.get(factHash);
+    if (list != null) { if (Iterables.any(list, subscription -> subscription.request.getIsAwaited())) { changedHashes.addAndMoveToFirst(factHash); } else { changedHashes.add(factHash); }
       publication.queueRun();
     }
   }
 
   private void publishChanges() {
     LongArrayList batch = new LongArrayList();
-    while (!changedHashes.isEmpty()) {
-      batch.clear();
-      while (!changedHashes.isEmpty() && batch.size() < ReadBatch.CAPACITY) {
-        batch.add(changedHashes.removeFirstLong());
-      }
-      term.store().getTable().prefetchAll(batch);
-      batch.forEach(this::publishFact);
-    }
+    while (!changedHashes.isEmpty() && batch.size() < STEP_SIZE) { batch.add(changedHashes.removeFirstLong()); }
+    if (!changedHashes.isEmpty()) { publication.queueRun(); }
+    term.store().getTable().prefetchAll(batch);
+    batch.forEach(this::publishFact);
   }
 
   private void publishFact(long hash) {

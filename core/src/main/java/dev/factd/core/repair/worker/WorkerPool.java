@@ -3,7 +3,6 @@ package dev.factd.core.repair.worker;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Limits;
-import dev.factd.protocol.WorkResponse;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -12,15 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's workers and their functions. It chooses the worker for each lease. */
 public final class WorkerPool {
-  // The leases of a node's shards answer the same message, and this delay lets them share one.
-  private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  
 
   private final LeaderTerm term;
   private final IntSupplier shardCount;
@@ -173,7 +170,7 @@ public final class WorkerPool {
     }
     link.unsentLeases.addLeases(lease);
     link.leaseCount++;
-    link.hasUrgentLease |= lease.getPriority() > 0;
+    link.hasUrgentLease |= lease.getPriority() > 1;
     offer.postponeProbe(now);
     // A message costs far more than a lease, so a worker keeps its turn while it has idle slots.
     if (!link.hasIdleSlots()) {
@@ -190,12 +187,10 @@ public final class WorkerPool {
     candidates.add(link);
   }
 
-  public void sendLeases() {
+  public void sendLeases(long now) {
     for (WorkerLink link : linksWithUnsentLeases) {
       link.unsentLeases.setShard(term.shard()).setTerm(term.number());
-      link.session.sink.sendDeferrableResponse(
-          WorkResponse.newBuilder().addLeases(link.unsentLeases).build(),
-          link.hasUrgentLease ? 0 : LEASE_DELAY_NANOS);
+      link.session.sendLeases(link.unsentLeases, link.hasUrgentLease, now);
       link.unsentLeases.clear();
       link.hasUrgentLease = false;
     }

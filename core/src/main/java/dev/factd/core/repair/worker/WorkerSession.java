@@ -3,6 +3,7 @@ package dev.factd.core.repair.worker;
 import dev.factd.core.api.Session;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Input;
+import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 public final class WorkerSession {
   private static final int DEFAULT_LEASE_MILLIS = 10_000;
   private static final int MAX_LEASE_COUNT = 1 << 16;
-  private static final int UNDECLARED = -1;
+  private static final int UNDECLARED = -1; private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1); private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   public final WorkerHello hello;
   public final Session.Sink<WorkResponse> sink;
@@ -27,7 +28,7 @@ public final class WorkerSession {
   private final long leaseNanos;
   private volatile int capacity = UNDECLARED;
   private volatile int slotCount = UNDECLARED;
-  private volatile int heldLeaseCount;
+  private volatile int heldLeaseCount; private volatile long grantedNanos;
   private volatile long lastMessageNanos;
 
   // Leases granted up to this time expired during a silence, and no later message renews them.
@@ -42,7 +43,7 @@ public final class WorkerSession {
                 offer -> KeyHash.of(KeyHash.FUNCTION, offer.getFunction()) * offer.getVersion())
             .sum();
     this.leaseNanos = toNanos(hello.getLeaseMs(), DEFAULT_LEASE_MILLIS);
-    this.lastMessageNanos = now;
+    this.lastMessageNanos = now; this.grantedNanos = now - IDLE_NANOS;
     this.expiredThroughNanos = now - leaseNanos;
   }
 
@@ -90,6 +91,13 @@ public final class WorkerSession {
 
   int getHeldLeaseCount() {
     return heldLeaseCount;
+  }
+
+  /** On a busy stream, a short delay lets the leases of the node's shards share one message. */
+  void sendLeases(LeaseBatch.Builder leases, boolean isUrgent, long now) {
+    boolean isIdle = now - grantedNanos >= IDLE_NANOS;
+    grantedNanos = now;
+    sink.sendDeferrableResponse(WorkResponse.newBuilder().addLeases(leases).build(), isUrgent || isIdle ? 0 : LEASE_DELAY_NANOS);
   }
 
   public void answerRead(ReadRequest request, Outcome outcome, List<Input> inputs) {
