@@ -75,7 +75,8 @@ final class LeaseContext implements FactContext {
     } catch (Throwable error) {
       result =
           task.createResult(ResultKind.RESULT_KIND_FAIL)
-              .setFailureMessage(abortError == null ? FailureReporter.reportFailure(getKey(), error) : "");
+              .setFailureMessage(
+                  abortError == null ? FailureReporter.reportFailure(getKey(), error) : "");
       task.kind = Attempt.Kind.FAIL;
     }
     task.computeEndNanos = System.nanoTime();

@@ -85,7 +85,9 @@ public final class Closure {
   /** Starts to load the table's versions of the first evidence entries into the cache. */
   void prefetchVersions(EvidenceTable evidence) {
     for (int index = 0; index < Math.min(entryCount, 64); index++) {
-      if (KeyHash.getKind(getHash(index)) == KeyHash.EVIDENCE) { evidence.prefetchVersion(getHash(index)); }
+      if (KeyHash.getKind(getHash(index)) == KeyHash.EVIDENCE) {
+        evidence.prefetchVersion(getHash(index));
+      }
     }
   }
 
@@ -97,7 +99,9 @@ public final class Closure {
   }
 
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
-  public long findChangedEntry(EvidenceTable evidence) { return findChangedEntry(evidence, true); }
+  public long findChangedEntry(EvidenceTable evidence) {
+    return findChangedEntry(evidence, true);
+  }
 
   /** Skips the entries of facts and functions unless {@code checksDefinitions}. */
   long findChangedEntry(EvidenceTable evidence, boolean checksDefinitions) {
@@ -106,7 +110,10 @@ public final class Closure {
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);
       long version = decodeVersion(versions.readVarint());
-      if ((checksDefinitions || KeyHash.getKind(hash) == KeyHash.EVIDENCE) && evidence.getVersion(hash) > version) { return hash; }
+      if ((checksDefinitions || KeyHash.getKind(hash) == KeyHash.EVIDENCE)
+          && evidence.getVersion(hash) > version) {
+        return hash;
+      }
     }
     return 0;
   }

@@ -37,12 +37,19 @@ public final class ClosureBuilder {
       return;
     }
     // The first closure that is added arrives in order.
-    int index = count == 0 || hashes[count - 1] < hash ? ~count : Arrays.binarySearch(hashes, 0, count, hash);
-    if (index >= 0) { versions[index] = Math.min(versions[index], version); return; }
+    int index =
+        count == 0 || hashes[count - 1] < hash
+            ? ~count
+            : Arrays.binarySearch(hashes, 0, count, hash);
+    if (index >= 0) {
+      versions[index] = Math.min(versions[index], version);
+      return;
+    }
     index = ~index;
     System.arraycopy(hashes, index, hashes, index + 1, count - index);
     System.arraycopy(versions, index, versions, index + 1, count++ - index);
-    hashes[index] = hash; versions[index] = version;
+    hashes[index] = hash;
+    versions[index] = version;
   }
 
   public void addSegment(long segmentId) {
@@ -66,9 +73,14 @@ public final class ClosureBuilder {
   }
 
   /** Returns the number of distinct entries and segments that every check of the closure reads. */
-  public int countEvidenceAndSegments() { sortEntries(); int total = segmentIds.size();
-    for (int index = 0; index < count; index++) { total += KeyHash.getKind(hashes[index]) == KeyHash.EVIDENCE ? 1 : 0; }
-    return total; }
+  public int countEvidenceAndSegments() {
+    sortEntries();
+    int total = segmentIds.size();
+    for (int index = 0; index < count; index++) {
+      total += KeyHash.getKind(hashes[index]) == KeyHash.EVIDENCE ? 1 : 0;
+    }
+    return total;
+  }
 
   /** Returns the closure, and empties the builder. */
   public Closure takeClosure() {

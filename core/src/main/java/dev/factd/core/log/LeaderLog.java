@@ -41,7 +41,7 @@ public final class LeaderLog {
   // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
   // entries keep these distances, by whether anybody waits for them. See journal/batching.md.
   private static final long AWAITED_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
@@ -64,7 +64,8 @@ private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1
   private final Consumer<byte[]> appender;
   private final Listener listener;
   private final CoalescedTask flush;
-  private final CoalescedTask flushTimer; private final CoalescedTask awaitedFlushTimer;
+  private final CoalescedTask flushTimer;
+  private final CoalescedTask awaitedFlushTimer;
   private final ShardEntry entry = new ShardEntry();
   private final NoticeBatcher notices;
   private final Long2ObjectOpenHashMap<PendingWrite> pendingWrites = new Long2ObjectOpenHashMap<>();
@@ -91,7 +92,8 @@ private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1
     this.listener = listener;
     this.notices = new NoticeBatcher(shard, store.getOutbox());
     this.flush = new CoalescedTask(loop, this::flushEntry);
-    this.awaitedFlushTimer = new CoalescedTask(loop, this::queueFlush); this.flushTimer = new CoalescedTask(loop, this::queueFlush);
+    this.awaitedFlushTimer = new CoalescedTask(loop, this::queueFlush);
+    this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.flushedNanos = loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
   }
 
@@ -239,7 +241,10 @@ private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1
     }
     long intervalNanos =
         listener.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
-    long delayNanos = flushedNanos + (openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : intervalNanos) - loop.getNanoTime();
+    long delayNanos =
+        flushedNanos
+            + (openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : intervalNanos)
+            - loop.getNanoTime();
     if (delayNanos <= 0) {
       flush.queueRun();
     } else {

@@ -21,6 +21,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class WorkStream implements Session<WorkRequest> {
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
   private final Admission admission = new Admission("bytes of one worker's results", 1L << 30);
+  // The batches that wait for a leadership check.
+  private final AtomicInteger checkedBatchCount = new AtomicInteger();
   private @Nullable WorkerSession session;
   private boolean isClosed;
 
@@ -89,15 +92,36 @@ final class WorkStream implements Session<WorkRequest> {
     long amount = byteCount + 128;
     admission.acquire(amount);
     long arrivalNanos = worker.getLastMessageNanos();
-    Consumer<ShardLeader> receive = leader -> {
+    // The log itself fences a first commit, but that must not overtake an earlier release.
+    boolean checksLeadership =
+        checkedBatchCount.get() > 0
+            || !Iterables.all(batch.getResultsList(), WorkStream::isFirstCommit);
+    Runnable finish =
+        () -> {
           admission.release(amount);
+          checkedBatchCount.addAndGet(checksLeadership ? -1 : 0);
+        };
+    Consumer<ShardLeader> receive =
+        leader -> {
+          finish.run();
           leader.getRepairs().receiveResults(worker, batch, arrivalNanos);
-        }; Consumer<RequestException> refuse = _ -> {
-          admission.release(amount);
+        };
+    Consumer<RequestException> refuse =
+        _ -> {
           replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
-          refuseResults(batch); };
-    // The log itself fences a first commit. Every other answer relies on the leader's memory.
-    if (Iterables.all(batch.getResultsList(), result -> result.getKind() == ResultKind.RESULT_KIND_COMMIT && !result.getIsRetry())) { replica.runAsLeaderAfterBarrier(receive, refuse); } else { replica.runAsConfirmedLeader(receive, refuse); }
+          refuseResults(batch);
+          finish.run();
+        };
+    if (checksLeadership) {
+      checkedBatchCount.incrementAndGet();
+      replica.runAsConfirmedLeader(receive, refuse);
+    } else {
+      replica.runAsLeaderAfterBarrier(receive, refuse);
+    }
+  }
+
+  private static boolean isFirstCommit(Result result) {
+    return result.getKind() == ResultKind.RESULT_KIND_COMMIT && !result.getIsRetry();
   }
 
   private void refuseResults(ResultBatch batch) {

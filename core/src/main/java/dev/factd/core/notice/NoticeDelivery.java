@@ -29,8 +29,8 @@ import java.util.function.LongSupplier;
  * the shard loop. See journal/notice-delivery.md.
  */
 public final class NoticeDelivery {
-// The notices of a node's shards then share one message, and one acknowledgement.
-private static final long MIN_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  // The notices of a node's shards then share one message, and one acknowledgement.
+  private static final long MIN_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long MAX_WINDOW_BYTES = 4 << 20;
   private static final long TOTAL_WINDOW_BYTES = 32 << 20;

@@ -20,9 +20,9 @@ final class CauseTable {
   private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** Repairs that end within this time need no hold above the default. */
-private static final long MIN_CHAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long MIN_CHAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-private final LeaderTerm term;
+  private final LeaderTerm term;
   // In order of expiryNanos.
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
@@ -95,7 +95,11 @@ private final LeaderTerm term;
       Cause cause = iterator.next();
       if (!cause.isActive()) {
         iterator.remove();
-      } else if (cause.isChurning || now - cause.changedNanos >= MIN_CHAIN_NANOS) { report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis); } else if (now - cause.changedNanos >= MIN_REPORTED_NANOS) { report.addCausesBuilder().setKeyHash(cause.keyHash); }
+      } else if (cause.isChurning || now - cause.changedNanos >= MIN_CHAIN_NANOS) {
+        report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis);
+      } else if (now - cause.changedNanos >= MIN_REPORTED_NANOS) {
+        report.addCausesBuilder().setKeyHash(cause.keyHash);
+      }
     }
     return report.build();
   }

@@ -49,7 +49,9 @@ final class CommitWriter {
       Task task, FactRecord stored, Computation computation, ByteString value, long counter) {
     long revision = term.evidence().getRevision();
     computation.addTo(builder);
-    boolean isWide = builder.getSize() > MAX_INLINE_CLOSURE_SIZE || builder.countEvidenceAndSegments() > MAX_INLINE_CHECKED_COUNT;
+    boolean isWide =
+        builder.getSize() > MAX_INLINE_CLOSURE_SIZE
+            || builder.countEvidenceAndSegments() > MAX_INLINE_CHECKED_COUNT;
     byte[] encoding = builder.takeBytes();
     Closure closure = new Closure(encoding, 0);
     if (!term.store().getSegments().isCurrent(closure, computation.changeCount())) {

@@ -9,7 +9,6 @@ import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.InputPublisher;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
-import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.WorkerPool;
@@ -249,7 +248,8 @@ public final class ShardRepairs {
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
   public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
     workers.refreshWorker(session, arrivalNanos);
-    results.receiveResults(session, batch, arrivalNanos); scheduler.requestStep();
+    results.receiveResults(session, batch, arrivalNanos);
+    scheduler.requestStep();
   }
 
   /** Ends the leases of results that no barrier admitted. */

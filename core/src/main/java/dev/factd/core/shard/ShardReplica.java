@@ -193,22 +193,34 @@ public final class ShardReplica implements StateMachine {
    */
   public void runAsConfirmedLeader(
       Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
-    runAfterBarrier(loop, true, action, onRefusal); }
+    confirmAndRun(loop, action, onRefusal);
+  }
 
-  /** Like {@link #runAsConfirmedLeader}, without the leadership check. It suits an action that only appends to the log, since the entries of a deposed leader never commit. */
-  public void runAsLeaderAfterBarrier(Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) { runAfterBarrier(loop, false, action, onRefusal); }
+  /**
+   * Like {@link #runAsConfirmedLeader}, without the leadership check. It suits an action that only
+   * appends to the log, since the entries of a deposed leader never commit.
+   */
+  public void runAsLeaderAfterBarrier(
+      Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+    host.getBarrier()
+        .await(
+            () -> runAsLeader(action, () -> onRefusal.accept(createNotLeaderError(shard))),
+            onRefusal);
+  }
 
   /** Serves a request as a confirmed leader. A lookup overtakes the queued work of a storm. */
   public void receiveRequest(
       ShardRequest request,
       Consumer<ShardReply.Builder> replier,
       Consumer<RequestException> onRefusal) {
-    runAfterBarrier(request.hasLookup() ? loop::executeUrgently : loop, true,
+    confirmAndRun(
+        request.hasLookup() ? loop::executeUrgently : loop,
         current -> current.requests.receiveRequest(request, replier),
         onRefusal);
   }
 
-  private void runAfterBarrier(Executor executor, boolean checksLeadership, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+  private void confirmAndRun(
+      Executor executor, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
     ShardLeader claimant = leader;
     if (claimant == null) {
       onRefusal.accept(createNotLeaderError(shard));
@@ -235,8 +247,8 @@ public final class ShardReplica implements StateMachine {
             onRefusal.accept(createNotLeaderError(shard));
           }
         };
-    if (!checksLeadership) { host.getBarrier().await(() -> executor.execute(confirmed), onRefusal); return; }
-host.getBarrier().awaitAsLeader(
+    host.getBarrier()
+        .awaitAsLeader(
             new Barrier.LeaderClaim(
                 LeaderDirectory.getGroupId(shard), term, members.members().voters()),
             () -> executor.execute(confirmed),

@@ -96,7 +96,14 @@ class CoalescingTest {
   @SeededTest
   void backlogHoldsWritesForAtMostOneSecond(long seed) {
     try (TestCluster context = startSlowRepairs(seed)) {
-      for (int index = 0; index < 400; index++) { context.defineFact("quote/" + index, createProgram(Integer.MAX_VALUE, 200, Key.ofFact(index < 200 ? "cost" : "quote/" + (index - 200)))); }
+      for (int index = 0; index < 400; index++) {
+        context.defineFact(
+            "quote/" + index,
+            createProgram(
+                Integer.MAX_VALUE,
+                200,
+                Key.ofFact(index < 200 ? "cost" : "quote/" + (index - 200))));
+      }
       context.runFor(10_000);
       assertThat(measureLongestHold(context, WriteRequest.newBuilder())).isBetween(900, 1_100);
     }

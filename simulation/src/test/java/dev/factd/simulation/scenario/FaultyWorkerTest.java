@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the slots. */
+/**
+ * A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the
+ * slots.
+ */
 class FaultyWorkerTest {
   private static final String OTHER_FUNCTION = "other";
 
@@ -28,7 +31,8 @@ class FaultyWorkerTest {
       int failureCount = 0;
       while (countCommittedFacts(context, keys) < keys.size()) {
         for (context.runFor(2); broken.hasJob(); failureCount++) {
-          var _ = broken.sendResult(broken.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL));
+          var _ =
+              broken.sendResult(broken.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL));
         }
       }
       assertThat(failureCount).isBetween(3, 100);
@@ -55,7 +59,8 @@ class FaultyWorkerTest {
         context.runFor(1_200);
         outcomes.add(blocked.commitJob(job));
       }
-      assertThat(outcomes).containsExactly(Outcome.OUTCOME_TOKEN_SUPERSEDED, Outcome.OUTCOME_ACCEPTED);
+      assertThat(outcomes)
+          .containsExactly(Outcome.OUTCOME_TOKEN_SUPERSEDED, Outcome.OUTCOME_ACCEPTED);
     }
   }
 
@@ -105,15 +110,22 @@ class FaultyWorkerTest {
     }
   }
 
-  private static List<String> defineFacts(TestCluster context, String function, int factCount, long computeMillis) {
+  private static List<String> defineFacts(
+      TestCluster context, String function, int factCount, long computeMillis) {
     context.functionVersions.put(function, 1);
     List<Program.Step> steps = List.of(new Program.Read(Key.ofEvidence("rate")));
-    List<String> keys = IntStream.range(0, factCount).mapToObj(index -> function + "/" + index).toList();
-    keys.forEach(key -> context.defineFact(key, new Program(function, steps, Integer.MAX_VALUE, computeMillis * MILLISECOND)));
+    List<String> keys =
+        IntStream.range(0, factCount).mapToObj(index -> function + "/" + index).toList();
+    keys.forEach(
+        key ->
+            context.defineFact(
+                key, new Program(function, steps, Integer.MAX_VALUE, computeMillis * MILLISECOND)));
     return keys;
   }
 
   private static long countCommittedFacts(TestCluster context, List<String> keys) {
-    return keys.stream().filter(key -> !context.cluster.getHistory().getNotices(key).isEmpty()).count();
+    return keys.stream()
+        .filter(key -> !context.cluster.getHistory().getNotices(key).isEmpty())
+        .count();
   }
 }

@@ -21,7 +21,8 @@ class InputDeliveryTest {
       int earlierCount = context.cluster.getHistory().getLeasedKeys().size();
       context.putEvidence("rate", 1);
       context.waitUntilValid(keys.getLast());
-      assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(earlierCount)).isEqualTo(keys);
+      assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(earlierCount))
+          .isEqualTo(keys);
     }
   }
 
@@ -72,7 +73,8 @@ class InputDeliveryTest {
   private static List<String> defineChain(TestCluster context, long computeMillis) {
     String cost = context.findKey("cost", 0);
     String quote = context.findKey("quote", 1);
-    context.defineFact(cost, createProgram(Integer.MAX_VALUE, computeMillis, Key.ofEvidence("rate")));
+    context.defineFact(
+        cost, createProgram(Integer.MAX_VALUE, computeMillis, Key.ofEvidence("rate")));
     context.defineFact(quote, Key.ofFact(cost));
     context.startWorker();
     context.waitUntilValid(quote);

@@ -73,9 +73,11 @@ final class ManualWorker {
     stream.sendRequest(WorkRequest.newBuilder().setCapacityPerShard(capacity).build());
   }
 
-  void setSlotCount(int slotCount) { stream.sendRequest(WorkRequest.newBuilder().setSlotCount(slotCount).build()); }
+  void setSlotCount(int slotCount) {
+    stream.sendRequest(WorkRequest.newBuilder().setSlotCount(slotCount).build());
+  }
 
-void close() {
+  void close() {
     stream.close();
   }
 

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * record, and checks it again when it commits.
  */
 public final class InputPublisher {
-  private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024; private static final int STEP_SIZE = 128;
+  private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
+  private static final int STEP_SIZE = 128;
 
   /** The repairs of this shard. */
   public interface Repairs {
@@ -181,15 +182,24 @@ public final class InputPublisher {
   /** The fact's record has applied, or the status of its repair has changed. */
   public void onStatusChange(long factHash) {
     List<Subscription> list = subscriptions.get(factHash);
-    if (list != null) { if (Iterables.any(list, subscription -> subscription.request.getIsAwaited())) { changedHashes.addAndMoveToFirst(factHash); } else { changedHashes.add(factHash); }
+    if (list != null) {
+      if (Iterables.any(list, subscription -> subscription.request.getIsAwaited())) {
+        changedHashes.addAndMoveToFirst(factHash);
+      } else {
+        changedHashes.add(factHash);
+      }
       publication.queueRun();
     }
   }
 
   private void publishChanges() {
     LongArrayList batch = new LongArrayList();
-    while (!changedHashes.isEmpty() && batch.size() < STEP_SIZE) { batch.add(changedHashes.removeFirstLong()); }
-    if (!changedHashes.isEmpty()) { publication.queueRun(); }
+    while (!changedHashes.isEmpty() && batch.size() < STEP_SIZE) {
+      batch.add(changedHashes.removeFirstLong());
+    }
+    if (!changedHashes.isEmpty()) {
+      publication.queueRun();
+    }
     term.store().getTable().prefetchAll(batch);
     batch.forEach(this::publishFact);
   }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard leader's workers and their functions. It chooses the worker for each lease. */
 public final class WorkerPool {
-  
 
   private final LeaderTerm term;
   private final IntSupplier shardCount;
@@ -145,8 +144,9 @@ public final class WorkerPool {
   }
 
   /**
-   * Returns the next usable offer after {@code failed}, so that retries visit every worker, or else {@code fallback}. It may exceed that
-   * worker's window, because a worker that fails at once is often the only one with room.
+   * Returns the next usable offer after {@code failed}, so that retries visit every worker, or else
+   * {@code fallback}. It may exceed that worker's window, because a worker that fails at once is
+   * often the only one with room.
    */
   public Offer findAlternative(Offer failed, Offer fallback, long now) {
     List<Offer> offers = fallback.function.offers;

@@ -17,7 +17,9 @@ import java.util.concurrent.TimeUnit;
 public final class WorkerSession {
   private static final int DEFAULT_LEASE_MILLIS = 10_000;
   private static final int MAX_LEASE_COUNT = 1 << 16;
-  private static final int UNDECLARED = -1; private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1); private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int UNDECLARED = -1;
+  private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   public final WorkerHello hello;
   public final Session.Sink<WorkResponse> sink;
@@ -28,7 +30,8 @@ public final class WorkerSession {
   private final long leaseNanos;
   private volatile int capacity = UNDECLARED;
   private volatile int slotCount = UNDECLARED;
-  private volatile int heldLeaseCount; private volatile long grantedNanos;
+  private volatile int heldLeaseCount;
+  private volatile long grantedNanos;
   private volatile long lastMessageNanos;
 
   // Leases granted up to this time expired during a silence, and no later message renews them.
@@ -43,7 +46,8 @@ public final class WorkerSession {
                 offer -> KeyHash.of(KeyHash.FUNCTION, offer.getFunction()) * offer.getVersion())
             .sum();
     this.leaseNanos = toNanos(hello.getLeaseMs(), DEFAULT_LEASE_MILLIS);
-    this.lastMessageNanos = now; this.grantedNanos = now - IDLE_NANOS;
+    this.lastMessageNanos = now;
+    this.grantedNanos = now - IDLE_NANOS;
     this.expiredThroughNanos = now - leaseNanos;
   }
 
@@ -97,7 +101,9 @@ public final class WorkerSession {
   void sendLeases(LeaseBatch.Builder leases, boolean isUrgent, long now) {
     boolean isIdle = now - grantedNanos >= IDLE_NANOS;
     grantedNanos = now;
-    sink.sendDeferrableResponse(WorkResponse.newBuilder().addLeases(leases).build(), isUrgent || isIdle ? 0 : LEASE_DELAY_NANOS);
+    sink.sendDeferrableResponse(
+        WorkResponse.newBuilder().addLeases(leases).build(),
+        isUrgent || isIdle ? 0 : LEASE_DELAY_NANOS);
   }
 
   public void answerRead(ReadRequest request, Outcome outcome, List<Input> inputs) {
