@@ -35,14 +35,6 @@ public final class Simulation {
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
       List.copyOf(EnumSet.complementOf(EnumSet.of(RandomGraph.Shape.LARGE)));
 
-  private static final List<TolerableFaults.Kind> LASTING_FAULT_KINDS =
-      List.of(
-          TolerableFaults.Kind.BREAK_WORKERS,
-          TolerableFaults.Kind.CUT_LINK,
-          TolerableFaults.Kind.ISOLATE_WORKERS,
-          TolerableFaults.Kind.SLOW_NODE,
-          TolerableFaults.Kind.KILL_NODE);
-
   private Simulation() {}
 
   /** Throws an {@link AssertionError} that names the replay command if the seed fails. */
@@ -100,7 +92,8 @@ public final class Simulation {
     Convergence convergence = new Convergence(cluster, transport, workload, catalog);
     convergence.waitForConvergence(graph.getEvidenceKeys());
 
-    TolerableFaults.Kind lastingFault = scheduler.drawElement(LASTING_FAULT_KINDS);
+    TolerableFaults.Kind lastingFault =
+        scheduler.drawElement(List.of(TolerableFaults.Kind.values()));
     tolerableFaults.injectFault(lastingFault);
     // The storm starts before or after the cluster has detected the fault.
     scheduler.runFor(scheduler.drawLogUniform(MICROSECOND, 3 * SECOND));

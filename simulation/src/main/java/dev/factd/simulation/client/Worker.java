@@ -31,13 +31,15 @@ public final class Worker {
    * The settings that a worker announces.
    *
    * @param functionVersions the deployed versions; the worker reconnects after they change
+   * @param declaresSlots whether {@code capacity} is its slot_count or its capacity_per_shard
    */
   public record Settings(
       String name,
       Map<String, Integer> functionVersions,
       int leaseMillis,
       int timeoutMillis,
-      int capacityPerShard) {
+      int capacity,
+      boolean declaresSlots) {
     public WorkRequest createHelloRequest() {
       WorkerHello.Builder hello =
           WorkerHello.newBuilder().setWorkerName(name).setLeaseMs(leaseMillis);
@@ -48,7 +50,11 @@ public final class Worker {
                       .setFunction(function)
                       .setVersion(version)
                       .setTimeoutMs(timeoutMillis)));
-      return WorkRequest.newBuilder().setHello(hello).setCapacityPerShard(capacityPerShard).build();
+      WorkRequest.Builder request = WorkRequest.newBuilder().setHello(hello);
+      return (declaresSlots
+              ? request.setSlotCount(capacity)
+              : request.setCapacityPerShard(capacity))
+          .build();
     }
   }
 
@@ -100,7 +106,7 @@ public final class Worker {
         connection.stream.close();
         connections.set(nodeId, new Connection(nodeId));
       } else if (!connection.jobs.isEmpty()) {
-        connection.stream.sendRequest(WorkRequest.getDefaultInstance());
+        connection.sendRequest(WorkRequest.getDefaultInstance());
       }
     }
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
@@ -113,7 +119,7 @@ public final class Worker {
   /** Resends a result to every node, as a worker does that got no outcome. */
   private void retryResult(Job job, Program.Result result) {
     for (Connection connection : connections) {
-      connection.stream.sendRequest(job.createResultRequest(result, true));
+      connection.sendRequest(job.createResultRequest(result, true));
     }
   }
 
@@ -131,7 +137,15 @@ public final class Worker {
               nodeId,
               NodeApi::openWorkSession,
               response -> loop.execute(() -> handleResponse(response)));
-      stream.sendRequest(helloRequest);
+      sendRequest(helloRequest);
+    }
+
+    void sendRequest(WorkRequest request) {
+      int heldCount = connections.stream().mapToInt(connection -> connection.jobs.size()).sum();
+      stream.sendRequest(
+          settings.declaresSlots
+              ? request.toBuilder().setHeldLeaseCount(heldCount).build()
+              : request);
     }
 
     private void handleResponse(WorkResponse response) {
@@ -160,7 +174,7 @@ public final class Worker {
       }
       Program.Result result = job.runProgram();
       if (result instanceof Program.Suspended suspended) {
-        stream.sendRequest(job.createReadRequest(suspended.key()));
+        sendRequest(job.createReadRequest(suspended.key()));
         return;
       }
       long computeNanos = job.getProgram().computeNanos();
@@ -185,7 +199,7 @@ public final class Worker {
       }
       if (drawFault()) {
         // The commit that follows a failure report or a release must be rejected.
-        stream.sendRequest(
+        sendRequest(
             job.createResultRequest(
                 scheduler.drawElement(
                     List.of(
@@ -193,9 +207,9 @@ public final class Worker {
                         ResultKind.RESULT_KIND_RELEASE,
                         ResultKind.RESULT_KIND_RENEW))));
       }
-      stream.sendRequest(job.createResultRequest(result, false));
+      sendRequest(job.createResultRequest(result, false));
       if (drawFault()) {
-        stream.sendRequest(job.createResultRequest(result, true));
+        sendRequest(job.createResultRequest(result, true));
       }
       if (scheduler.drawBoolean(faultProbability / 2)) {
         loop.schedule(

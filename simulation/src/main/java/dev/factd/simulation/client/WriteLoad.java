@@ -3,6 +3,7 @@ package dev.factd.simulation.client;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.EvidenceRecord;
@@ -124,7 +125,7 @@ final class WriteLoad {
     if (scheduler.drawBoolean(0.25)) {
       compareAndSet(request, isActive);
     } else {
-      writer.sendWrite(request, response -> onAcknowledgement.run());
+      sendAndReadBack(writer, request, onAcknowledgement);
     }
   }
 
@@ -141,7 +142,23 @@ final class WriteLoad {
           EvidenceRecord record = response.getRecords(0);
           request.addConditions(
               Condition.newBuilder().setKey(record.getKey()).setVersion(record.getVersion()));
-          new Writer(cluster, transport).sendWrite(request, _ -> {});
+          sendAndReadBack(new Writer(cluster, transport), request, () -> {});
+        });
+  }
+
+  /** Only a read tells the oracle which changes of an overwritten write have taken effect. */
+  private void sendAndReadBack(Writer writer, WriteRequest.Builder request, Runnable onResponse) {
+    GetRequest get =
+        GetRequest.newBuilder()
+            .addAllKeys(request.getChangesList().stream().map(ChangeKeys::getKey).toList())
+            .build();
+    writer.sendWrite(
+        request,
+        response -> {
+          if (response.getIsOverwritten()) {
+            transport.sendCall(cluster.drawNodeId(), api -> api.getEvidence(get), _ -> {});
+          }
+          onResponse.run();
         });
   }
 

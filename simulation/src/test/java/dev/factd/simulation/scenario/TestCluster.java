@@ -175,7 +175,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   Worker.Settings createWorkerSettings() {
-    return new Worker.Settings("worker", functionVersions, LEASE_MILLIS, 300_000, 16);
+    return new Worker.Settings("worker", functionVersions, LEASE_MILLIS, 300_000, 16, false);
   }
 
   Worker startWorker() {
