@@ -154,6 +154,8 @@ final class LeaseReads {
     if (!lease.isSuperseded) {
       tasks.recordAttempt(
           task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
+      // A change that was processed during the run causes no further check.
+      tasks.dropStaleAttempt(task);
     }
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED, List.of());
     leases.release(lease, Outcome.OUTCOME_PARKED);
