@@ -36,6 +36,15 @@ dependent recomputed the closure. The test history had 800,808 facts, closures o
 The last took three tries. Pausing the leader and cutting its links did not show the defect. Disk syncs of 4 s caused no election at all.
 Cutting the links during a storm, with the peers' relays disabled, did: the followers elect after 250 ms, and the old leader steps down after about 1 s.
 
+Two mutations that long runs had caught by chance passed runs of 20 s. A barrier that counts an earlier round needs delayed *replies*, which
+`slow_receiver` causes. A sweep that marks nothing needs facts that stay stale, which `pause_all_workers` causes.
+
+## Lasting faults
+
+Seed 21 paused a node for 7.5 s, and partitioned another as soon as the first reported that it was ready. No write succeeded for 60 s. The first
+node had been demoted, and did not know it yet, so the two faults together left no majority. The phase now waits 3 s before it trusts that status.
+The seed passed afterwards.
+
 ## Recovery procedures
 
 | Option | Verdict |
@@ -45,7 +54,8 @@ Cutting the links during a storm, with the peers' relays disabled, did: the foll
 | A new cluster with a model of its own | Chosen. Before recovery epochs existed, `force_members` gave 25 violations in its first run, and after `trust_disk` the running survivor never became ready. |
 
 The relay around broken links would heal the cut that makes the survivor lag. The fault file can therefore disable it, and the
-report has `lost_record_counts` to show that writes were lost.
+report has `lost_record_counts` to show that writes were lost. That count was 0 for `trust_disk` in three runs, presumably because the running
+survivor had the writes in memory. A second round of changes now follows a complete cut.
 
 ## Isolating workers
 

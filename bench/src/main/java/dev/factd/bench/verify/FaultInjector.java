@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /** Injects one fault, ends it, and waits until its nodes have caught up. Owned by one thread. */
 final class FaultInjector {
@@ -80,6 +81,7 @@ final class FaultInjector {
       case DEPOSED_SHARD_LEADER -> {
         return deposeShardLeader(node);
       }
+      case PAUSE_ALL_WORKERS -> pauseAllWorkers();
       case OVERLOAD -> overloadCluster();
       case FORCE_MEMBERS, TRUST_DISK ->
           throw new IllegalArgumentException(type + " needs a cluster of its own");
@@ -203,6 +205,22 @@ final class FaultInjector {
       sender.limitDelayTo(List.of());
     }
     recordRejoin(senders, startNanos);
+  }
+
+  /** Facts then stay stale for longer than a lease, and than a sweep of tombstones. */
+  private void pauseAllWorkers() throws Exception {
+    long startNanos = System.nanoTime();
+    List<Future<?>> pauses = new ArrayList<>();
+    for (int index : IntStream.range(0, run.getParticipants().getCount(Role.WORKER)).toArray()) {
+      pauses.add(
+          run.startThread(
+              "verify-pause",
+              _ -> faults.pauseWorker(index, FaultDuration.of(duration.plusSeconds(5)))));
+    }
+    for (Future<?> pause : pauses) {
+      pause.get();
+    }
+    recordRejoin(List.of(), startNanos);
   }
 
   /** After the load has ended, every fact must be repaired. */

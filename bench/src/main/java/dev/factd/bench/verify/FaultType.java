@@ -14,6 +14,7 @@ enum FaultType {
   SLOW_NODE(Scope.NODE),
   STALLED_DISK(Scope.NODE),
   BREAK_WORKERS(Scope.NODE),
+  PAUSE_ALL_WORKERS(Scope.NODE),
   FULL_DISK(Scope.NODE),
   WIPE_NODE(Scope.DISK),
   ROLLBACK_NODE(Scope.DISK),

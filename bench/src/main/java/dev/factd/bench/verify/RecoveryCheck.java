@@ -79,6 +79,10 @@ final class RecoveryCheck {
     try (FactdClient client = connectTo(other)) {
       model.changeRecords(client);
       var _ = pollUntil(() -> model.checkFacts(client), LOST_REPAIR_TIMEOUT);
+      // The survivor may have those changes in memory. It never learns of the next ones.
+      other.setUnreachablePeers(List.of(survivor.getId()));
+      model.changeRecords(client);
+      var _ = pollUntil(() -> model.checkFacts(client), LOST_REPAIR_TIMEOUT);
     }
     Stream.of(leader, other).parallel().forEach(LocalNode::kill);
 
