@@ -37,13 +37,13 @@ The last took three tries. Pausing the leader and cutting its links did not show
 Cutting the links during a storm, with the peers' relays disabled, did: the followers elect after 250 ms, and the old leader steps down after about 1 s.
 
 Two mutations that long runs had caught by chance passed runs of 20 s. A barrier that counts an earlier round needs delayed *replies*, which
-`slow_receiver` causes. A sweep that marks nothing needs facts that stay stale, which `pause_all_workers` causes.
+`slow_receiver` causes. A sweep that marks nothing presumably needs facts that stay stale, which `pause_all_workers` causes.
 
 ## Lasting faults
 
 Seed 21 paused a node for 7.5 s, and partitioned another as soon as the first reported that it was ready. No write succeeded for 60 s. The first
-node had been demoted, and did not know it yet, so the two faults together left no majority. The phase now waits 3 s before it trusts that status.
-The seed passed afterwards.
+node had been demoted, and did not know it yet, so the two faults together left no majority. A wait of 3 s between the faults made the seed pass,
+but an operator would trust the same status. The wait was removed once a node reported that it is ready only as a voter.
 
 ## Recovery procedures
 
@@ -68,3 +68,13 @@ survivor had the writes in memory. A second round of changes now follows a compl
 ## Node ids
 
 Recording the node of each answer is not enough for P5, because the SDK stops asking a node that is cut off. `factd bench` therefore has a pinned client for each node.
+
+## Results
+
+Each mutation had one run of 20 s with seed 1 and the faults that its patch names, on the new repair engine.
+
+| Result | Mutations |
+| --- | --- |
+| A violation was reported | 17 |
+| The run failed, because a define met a definition whose delete had been acknowledged | 2: `rule-09-disk-trusted` and `rule-09-vote-ignores-lower-bound`. That is now reported as a violation of P1. They were not run again. |
+| The run passed | 1: `rule-11-sweep-marks-nothing`. Its patch now names `pause_all_workers`. It was not run again. |

@@ -1,15 +1,12 @@
 package dev.factd.bench.verify;
 
 import dev.factd.bench.run.Run;
-import dev.factd.bench.timing.Sleeps;
 import dev.factd.launcher.LocalNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeoutException;
 
 /** The last phase of a run: one fault at a time stays in effect until a storm has been repaired. */
 final class LastingFaults {
@@ -27,14 +24,11 @@ final class LastingFaults {
 
   private static final int RUN_SECONDS_PER_FAULT = 20;
 
-  /** A resumed node reports that it is ready until it has learned of its demotion. */
-  private static final Duration STATUS_DELAY = Duration.ofSeconds(3);
-
   private LastingFaults() {}
 
   /** Requires a ready cluster. Returns the types that it drew from {@code allowedTypes}. */
   static List<FaultType> injectFaults(Run run, List<FaultType> allowedTypes)
-      throws IOException, InterruptedException, TimeoutException {
+      throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom(run.getGraph().deriveSeed("lasting faults"));
     List<FaultType> candidates = new ArrayList<>(TYPES);
     candidates.retainAll(allowedTypes);
@@ -50,9 +44,6 @@ final class LastingFaults {
           .injectTolerableFault(
               nodes.get(random.nextInt(nodes.size())),
               new RepairWait(run, "during " + injected.getLast()));
-      Thread.sleep(STATUS_DELAY);
-      run.getCluster()
-          .waitUntilReady(Duration.ofNanos(Sleeps.toNanos(run.getOptions().rejoinTimeoutSeconds)));
     }
     return injected;
   }

@@ -85,6 +85,7 @@ final class RecoveryCheck {
       var _ = pollUntil(() -> model.checkFacts(client), LOST_REPAIR_TIMEOUT);
     }
     Stream.of(leader, other).parallel().forEach(LocalNode::kill);
+    cluster.healPartitions();
 
     if (procedure == FaultType.FORCE_MEMBERS) {
       survivor.restart("--force-members=" + survivor.getId());
