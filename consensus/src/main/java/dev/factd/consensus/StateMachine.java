@@ -38,8 +38,8 @@ public interface StateMachine {
 
   /**
    * Returns whether requests wait for followers to apply entries. If not, a busy leader saves
-   * messages and syncs by letting its followers lag by about 20 ms. The result is constant, and any
-   * thread may call this.
+   * messages by letting its followers lag by about 20 ms. The result is constant, and any thread
+   * may call this.
    */
   default boolean needsCurrentFollowers() {
     return false;

@@ -21,6 +21,15 @@ import java.util.stream.Stream;
 final class Leadership {
   private static final long NO_TERM = -1;
 
+  /**
+   * Saves a fifth of a small entry's context switches and a tenth of its CPU time. It is off
+   * because a commit then waits for one chosen follower, not for the faster of two, which takes up
+   * to a third longer. Turn it on where CPU time or disk operations matter more than latency. See
+   * journal/raft-entry-cost.md.
+   */
+  private static final boolean BATCHES_SLOW_FOLLOWERS =
+      Boolean.getBoolean("factd.batchSlowFollowers");
+
   final LearnerBatcher learners;
   final FollowerBatcher followers;
 
@@ -48,6 +57,7 @@ final class Leadership {
     this.learners = new LearnerBatcher(channel, delivery);
     this.followers =
         new FollowerBatcher(
+            BATCHES_SLOW_FOLLOWERS,
             channel,
             delivery::listBatchableVoters,
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),

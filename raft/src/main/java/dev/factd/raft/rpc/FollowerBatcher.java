@@ -16,11 +16,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the messages of a busy leader that no commit waits for. The followers that acknowledged
- * the newest entries first complete a majority, and get each entry at once. The other voters get
- * one merged request for each interval, and take the rank of a follower that they overtake. A
- * commit notice waits for a request that can carry it. To Raft, all this is a network delay.
- * Thread-safe. See journal/raft-entry-cost.md.
+ * Delays the messages of a busy leader that no commit waits for. A commit notice waits for a
+ * request that can carry it. The followers that acknowledged the newest entries first complete a
+ * majority, and get each entry at once. If {@code batchesEntries}, the other voters get one merged
+ * request for each interval, and take the rank of a follower that they overtake. To Raft, all this
+ * is a network delay. Thread-safe. See journal/raft-entry-cost.md.
  */
 public final class FollowerBatcher {
   /** SOFAJRaft's limit of unanswered requests to one follower, which include the delayed ones. */
@@ -36,6 +36,7 @@ public final class FollowerBatcher {
     void sendMessage(int nodeId, Message message);
   }
 
+  private final boolean batchesEntries;
   private final Sender sender;
   private final Supplier<List<Integer>> voters;
   private final LongSupplier clockMillis;
@@ -52,10 +53,12 @@ public final class FollowerBatcher {
    * a task after a delay in milliseconds.
    */
   public FollowerBatcher(
+      boolean batchesEntries,
       Sender sender,
       Supplier<List<Integer>> voters,
       LongSupplier clockMillis,
       ObjLongConsumer<Runnable> scheduler) {
+    this.batchesEntries = batchesEntries;
     this.sender = sender;
     this.voters = voters;
     this.clockMillis = clockMillis;
@@ -73,7 +76,8 @@ public final class FollowerBatcher {
     }
     follower.delayedBatch = batch;
     long delayMillis = follower.lastSendMillis + INTERVAL_MILLIS - clockMillis.getAsLong();
-    if (delayMillis > 0
+    if (batchesEntries
+        && delayMillis > 0
         && request.getEntriesCount() > 0
         && batch.callbacks().size() < MAX_REQUEST_COUNT
         && batch.request().getData().size() < MAX_BATCH_BYTES

@@ -34,8 +34,21 @@ class FollowerBatcherTest implements FollowerBatcher.Sender {
   private final List<Runnable> timers = new ArrayList<>();
   private final List<Integer> answeredIndexes = new ArrayList<>();
   private long nowMillis;
-  private final FollowerBatcher batcher =
-      new FollowerBatcher(this, () -> voters, () -> nowMillis, (task, _) -> timers.add(task));
+  private FollowerBatcher batcher = createBatcher(true);
+
+  @Test
+  void delaysOnlyNoticesWithoutEntryBatching() {
+    batcher = createBatcher(false);
+    startGroup(3);
+    submitEntry(2, 1, 2, "a");
+    batcher.sendNotice(2, createNotice(1, 2));
+    submitEntry(2, 1, 3, "b");
+    batcher.sendNotice(2, createNotice(1, 3));
+    assertThat(calls).map(call -> call.request.getCommittedIndex()).containsExactly(0L, 2L);
+    assertThat(notices).isEmpty();
+    expireInterval();
+    assertThat(notices).containsExactly(createNotice(1, 3));
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5})
@@ -133,6 +146,11 @@ class FollowerBatcherTest implements FollowerBatcher.Sender {
   @Override
   public void sendMessage(int nodeId, Message message) {
     notices.add(message);
+  }
+
+  private FollowerBatcher createBatcher(boolean batchesEntries) {
+    return new FollowerBatcher(
+        batchesEntries, this, () -> voters, () -> nowMillis, (task, _) -> timers.add(task));
   }
 
   private void assertNoDelay(int nodeId) {
