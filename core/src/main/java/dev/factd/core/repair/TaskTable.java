@@ -326,7 +326,11 @@ final class TaskTable implements InputPublisher.Repairs {
     if (attempt != null && !Objects.equals(failure, attempt.failure)) {
       task.function.addFailedCount((failure == null ? 0 : 1) - (attempt.failure == null ? 0 : 1));
       attempt.failure = failure;
-      if (failure != null && term.log().withdrawFact(task.hash, term.evidence().getRevision())) {
+      long revision = term.evidence().getRevision();
+      // The fact may be deleted at this revision. A change of its key ends the attempt in any case.
+      if (failure != null
+          && !attempt.closure.hasChangedEntry(task.hash, term.evidence())
+          && term.log().withdrawFact(task.hash, revision)) {
         task.record = null;
       }
       listener.onStatusChange(task.hash);
