@@ -1,13 +1,11 @@
 package dev.factd.core.node;
 
-import com.google.common.collect.Iterables;
 import dev.factd.core.admission.Admission;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.repair.worker.WorkerSession;
-import dev.factd.core.shard.ShardLeader;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
@@ -21,8 +19,6 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
@@ -32,8 +28,6 @@ final class WorkStream implements Session<WorkRequest> {
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
   private final Admission admission = new Admission("bytes of one worker's results", 1L << 30);
-  // The batches that wait for a leadership check.
-  private final AtomicInteger checkedBatchCount = new AtomicInteger();
   private @Nullable WorkerSession session;
   private boolean isClosed;
 
@@ -92,36 +86,16 @@ final class WorkStream implements Session<WorkRequest> {
     long amount = byteCount + 128;
     admission.acquire(amount);
     long arrivalNanos = worker.getLastMessageNanos();
-    // The log itself fences a first commit, but that must not overtake an earlier release.
-    boolean checksLeadership =
-        checkedBatchCount.get() > 0
-            || !Iterables.all(batch.getResultsList(), WorkStream::isFirstCommit);
-    Runnable finish =
-        () -> {
-          admission.release(amount);
-          checkedBatchCount.addAndGet(checksLeadership ? -1 : 0);
-        };
-    Consumer<ShardLeader> receive =
+    replica.runAsConfirmedLeader(
         leader -> {
-          finish.run();
+          admission.release(amount);
           leader.getRepairs().receiveResults(worker, batch, arrivalNanos);
-        };
-    Consumer<RequestException> refuse =
+        },
         _ -> {
+          admission.release(amount);
           replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
           refuseResults(batch);
-          finish.run();
-        };
-    if (checksLeadership) {
-      checkedBatchCount.incrementAndGet();
-      replica.runAsConfirmedLeader(receive, refuse);
-    } else {
-      replica.runAsLeaderAfterBarrier(receive, refuse);
-    }
-  }
-
-  private static boolean isFirstCommit(Result result) {
-    return result.getKind() == ResultKind.RESULT_KIND_COMMIT && !result.getIsRetry();
+        });
   }
 
   private void refuseResults(ResultBatch batch) {

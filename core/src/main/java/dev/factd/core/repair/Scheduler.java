@@ -63,15 +63,7 @@ final class Scheduler {
       boolean hasWorker = task.function.getWorkerCount() > 0;
       Offer offer = hasWorker ? workers.findOffer(task.function, now) : null;
       if (hasWorker && offer == null) {
-        queue.skipGroup();
-        continue;
-      }
-      // The next check starts early, so that a busy leader never waits for one.
-      if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS / 4) {
-        requestConfirmation();
-      }
-      if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
-        break;
+        queue.skipGroup(); } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) { requestConfirmation(); break;
       } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
         starter.startTask(task, offer, now);
       } else {

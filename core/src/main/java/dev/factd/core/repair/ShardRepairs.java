@@ -249,7 +249,7 @@ public final class ShardRepairs {
   public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
     workers.refreshWorker(session, arrivalNanos);
     results.receiveResults(session, batch, arrivalNanos);
-    scheduler.requestStep();
+    scheduler.recordConfirmation();
   }
 
   /** Ends the leases of results that no barrier admitted. */

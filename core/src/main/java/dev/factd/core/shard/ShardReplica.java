@@ -196,18 +196,6 @@ public final class ShardReplica implements StateMachine {
     confirmAndRun(loop, action, onRefusal);
   }
 
-  /**
-   * Like {@link #runAsConfirmedLeader}, without the leadership check. It suits an action that only
-   * appends to the log, since the entries of a deposed leader never commit.
-   */
-  public void runAsLeaderAfterBarrier(
-      Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
-    host.getBarrier()
-        .await(
-            () -> runAsLeader(action, () -> onRefusal.accept(createNotLeaderError(shard))),
-            onRefusal);
-  }
-
   /** Serves a request as a confirmed leader. A lookup overtakes the queued work of a storm. */
   public void receiveRequest(
       ShardRequest request,
