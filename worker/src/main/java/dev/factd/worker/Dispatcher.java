@@ -35,10 +35,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
   // The least time between two flushes of results for which no lookup waits.
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** If no slot becomes free for this long, the queued leases are released to other workers. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -5,8 +5,8 @@ final class LeaseHistory {
   /** Results that were rejected because an input had changed. */
   int supersededCount;
 
-  /** The compute time of the last such result. */
-  long supersededComputeNanos;
+  /** The shortest compute time of those results, which a pause of one worker cannot inflate. */
+  long supersededComputeNanos = Long.MAX_VALUE;
 
   /** Leases that were taken from a silent worker before they expired. */
   int takeoverCount;

@@ -65,7 +65,8 @@ final class ResultValidator {
       long version = term.log().getNextVersion();
       Outcome outcome;
       if (lease != null && lease.task.hash == result.getFactId()) {
-        if (result.getHeldMicros() > 0) {
+        // One sample for each batch, since a pause delays all its results alike.
+        if (result.getHeldMicros() > 0 && outcomes.getCountersCount() == 0) {
           long heldNanos = toNanos(result.getHeldMicros());
           workers.recordRoundTrip(
               lease.offer.getWorker(), arrivalNanos - lease.grantedNanos - heldNanos);

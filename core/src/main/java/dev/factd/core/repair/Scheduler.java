@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * behind the loop's other work, so a leader never grants leases faster than it validates results.
  */
 final class Scheduler {
-  private static final int STEP_SIZE = 48;
+  private static final int STEP_SIZE = 96;
 
   /**
    * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
@@ -63,7 +63,10 @@ final class Scheduler {
       boolean hasWorker = task.function.getWorkerCount() > 0;
       Offer offer = hasWorker ? workers.findOffer(task.function, now) : null;
       if (hasWorker && offer == null) {
-        queue.skipGroup(); } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) { requestConfirmation(); break;
+        queue.skipGroup();
+      } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
+        requestConfirmation();
+        break;
       } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
         starter.startTask(task, offer, now);
       } else {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * group of workers that is busy or absent delays no other.
  */
 final class TaskQueue {
-  private static final int MIN_WAITS_PER_INTERVAL = 256;
+  private static final int MIN_WAITS_PER_INTERVAL = 64;
 
   private static final class Group extends FairQueue.Member {
     final long id;

@@ -272,7 +272,7 @@ final class TaskTable implements InputPublisher.Repairs {
   void recordSupersededRun(Task task, long changedHash, long computeNanos) {
     LeaseHistory history = task.getOrCreateHistory();
     history.supersededCount++;
-    history.supersededComputeNanos = computeNanos;
+    history.supersededComputeNanos = Math.min(history.supersededComputeNanos, computeNanos);
     history.preemptionCount = 0;
     recordChange(task, changedHash);
     listener.onStatusChange(task.hash);

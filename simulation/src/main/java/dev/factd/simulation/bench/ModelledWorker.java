@@ -31,9 +31,9 @@ import java.util.stream.Stream;
 /** One SDK worker: its slots, its queue of leases, and its result batches. */
 final class ModelledWorker {
   private static final int URGENT_PRIORITY = 2;
-  private static final long TICK_NANOS = 10 * MILLISECOND;
+  private static final long TICK_NANOS = 20 * MILLISECOND;
   private static final long HEARTBEAT_NANOS = 75 * MILLISECOND;
-  private static final long MIN_FLUSH_INTERVAL_NANOS = MILLISECOND;
+  private static final long MIN_FLUSH_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final long MAX_QUEUE_NANOS = 100 * MILLISECOND;
 
   private static final class Task {

@@ -28,6 +28,8 @@ public final class StaleFinder {
   private static final long BULK_KEY = 11;
 
   private static final int STEP_SIZE = 256;
+  // Far above the leases of one step, so that few dependents start before their inputs are found.
+  private static final int SEARCH_STEP_SIZE = 1024;
   // The keys of a larger revision are one cause, and their writes are not held.
   private static final int MAX_CAUSES_PER_REVISION = 1024;
 
@@ -180,7 +182,7 @@ public final class StaleFinder {
 
   /** Jobs take turns, so a small change is not queued behind a storm. */
   private void runJobs() {
-    for (int budget = STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
+    for (int budget = SEARCH_STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
       Job job = jobs.remove();
       for (; budget > 0 && !isFinished(job); budget--) {
         if (!job.candidateTags.isEmpty()) {

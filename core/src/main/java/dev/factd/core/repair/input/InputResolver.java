@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * any current copy is the newest.
  */
 public final class InputResolver {
-  private static final long MAX_CACHED_BYTES = 16 << 20;
+  private static final long MAX_CACHED_BYTES = 8 << 20;
   private static final int COPY_OVERHEAD_BYTES = 256;
 
   /** The input's leader found {@code record} current at {@code checkedRevision}. */

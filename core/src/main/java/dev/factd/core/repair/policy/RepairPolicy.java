@@ -22,7 +22,7 @@ public final class RepairPolicy<R extends Repair> {
   static final int INTERVALS_PER_EPOCH = 10;
 
   /** From this read level on, a fact is repaired after every change of a churning key. */
-  static final int POPULAR_READ_LEVEL = 3;
+  static final int POPULAR_READ_LEVEL = 4;
 
   private static final int MAX_DEPTH = (1 << 10) - 1;
 
@@ -102,12 +102,16 @@ public final class RepairPolicy<R extends Repair> {
     } else if (!repair.isChurning()) {
       addToClass(TrafficClass.CHANGE, repair, readRank);
     } else {
-      // Facts that share an input are adjacent, so that one repair of that input serves them all.
-      long bucket = Byte.toUnsignedLong(repair.getInputHashBucket()) >>> 3;
-      addToClass(
-          TrafficClass.CHURN, repair, repair.getStaleRevision() << 15 | bucket << 10 | depth);
-      if (repair.getReadLevel() >= POPULAR_READ_LEVEL) {
+      boolean isPopular = repair.getReadLevel() >= POPULAR_READ_LEVEL;
+      if (isPopular) {
         addToClass(TrafficClass.POPULAR_CHURN, repair, readRank);
+      }
+      // The inputs of popular facts would otherwise use up the share of the others.
+      if (!isPopular || !repair.isExpedited()) {
+        // Facts that share an input are adjacent, so that one repair of that input serves them all.
+        long bucket = Byte.toUnsignedLong(repair.getInputHashBucket()) >>> 3;
+        addToClass(
+            TrafficClass.CHURN, repair, repair.getStaleRevision() << 15 | bucket << 10 | depth);
       }
     }
   }

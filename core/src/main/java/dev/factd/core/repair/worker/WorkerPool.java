@@ -117,14 +117,15 @@ public final class WorkerPool {
     }
   }
 
-  /** Returns a recent estimate of the round trip to a worker. */
+  /** Returns an estimate of the round trip to the nearer workers. */
   public long getRoundTripNanos() {
     return roundTripNanos;
   }
 
   public void recordRoundTrip(WorkerLink link, long sampleNanos) {
     link.window.recordRoundTrip(sampleNanos);
-    roundTripNanos = link.window.getRoundTripNanos();
+    long errorNanos = link.window.getRoundTripNanos() - roundTripNanos;
+    roundTripNanos += errorNanos < 0 ? errorNanos : errorNanos / 16;
   }
 
   /** Returns the offer that should get the function's next lease, or null if none has room. */
@@ -172,8 +173,9 @@ public final class WorkerPool {
     link.leaseCount++;
     link.hasUrgentLease |= lease.getPriority() > 1;
     offer.postponeProbe(now);
-    // A message costs far more than a lease, so a worker keeps its turn while it has idle slots.
-    if (!link.hasIdleSlots()) {
+    // A message costs far more than a lease, so a worker keeps its turn while it has idle slots,
+    // or until it has a batch in proportion to the leases that it holds.
+    if (!link.hasIdleSlots() && link.unsentLeases.getLeasesCount() >= link.leaseCount / 4) {
       candidates.addLast(link);
     }
     return link.window.acquireSlots(offer.function.getMeanComputeNanos());
