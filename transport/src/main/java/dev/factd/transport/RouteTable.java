@@ -86,11 +86,12 @@ public final class RouteTable {
   public synchronized void receiveProbe(int originId, int previousHopId, Probe probe) {
     Route route = getRoute(originId);
     route.silentTickCount = 0;
-    if (probe.isReply()) {
-      route.answeredTicks.merge(previousHopId, probe.tick(), Math::max);
-    } else {
+    if (!probe.isReply()) {
       links.sendProbe(previousHopId, originId, new Probe(true, probe.tick()));
       route.hasReceivedRelayedProbe |= previousHopId != originId;
+    } else if (probe.tick() <= currentTick) {
+      // A reply with a later tick answers a probe from before this node's restart.
+      route.answeredTicks.merge(previousHopId, probe.tick(), Math::max);
     }
   }
 

@@ -74,6 +74,16 @@ final class RouteTableTest {
   }
 
   @Test
+  void ignoresAReplyToAProbeFromBeforeARestart() {
+    isLinkBroken = (senderId, _) -> senderId == 1;
+    runTicks(3);
+    tables.get(0).receiveProbe(1, 2, new RouteTable.Probe(true, 1_000_000));
+    isLinkBroken = (senderId, _) -> senderId == 2;
+
+    assertThat(runTicks(100)).isZero();
+  }
+
+  @Test
   void keepsTheRelayWhileTheLinkFlaps() {
     BiPredicate<Integer, Integer> brokenLink = (senderId, receiverId) -> senderId + receiverId == 1;
     isLinkBroken = brokenLink;
