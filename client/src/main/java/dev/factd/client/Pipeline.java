@@ -205,7 +205,8 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (isOverload && !isWaiting(attempt.batch)) {
       window.recordOverload();
     }
-    if (isOverload && retries.recordOverload(attempt.batch, nowNanos) && call.isSheddable) {
+    // Shedding a change that another attempt may have applied would make its outcome unknown.
+    if (isOverload && retries.recordOverload(attempt.batch, nowNanos) && call.isSheddable && !call.mayBeApplied()) {
       pendingCalls.failCall(attempt.batch, call, error);
       return;
     }
