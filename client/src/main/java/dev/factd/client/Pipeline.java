@@ -206,7 +206,10 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       window.recordOverload();
     }
     // Shedding a change that another attempt may have applied would make its outcome unknown.
-    if (isOverload && retries.recordOverload(attempt.batch, nowNanos) && call.isSheddable && !call.mayBeApplied()) {
+    if (isOverload
+        && retries.recordOverload(attempt.batch, nowNanos)
+        && call.isSheddable
+        && !call.mayBeApplied()) {
       pendingCalls.failCall(attempt.batch, call, error);
       return;
     }

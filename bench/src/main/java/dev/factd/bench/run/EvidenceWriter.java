@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.bench.client.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class EvidenceWriter implements AutoCloseable {
   private static final int CLIENT_ID = 0;
   private static final long LOAD_GENERATION = 0;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final Run run;
   private final Graph graph;
@@ -78,22 +80,30 @@ public final class EvidenceWriter implements AutoCloseable {
 
   /**
    * Sends one change, and records it as a write of {@code digest} to {@code evidence}. Blocks, and
-   * throws unless the change is applied within {@code timeout}.
+   * throws unless the change is applied within {@code timeout}. A change that an overload sheds is
+   * sent again.
    */
   public Measurements.Write applyChange(
       Change change, int evidence, long digest, Duration timeout) {
     WriteRequest request = WriteRequest.newBuilder().addChanges(change).build();
-    Measurements.Write write =
-        sendWrite(
-                client.withTimeout(timeout),
-                request,
-                List.of(evidence),
-                lastGeneration.incrementAndGet(),
-                _ -> digest,
-                System.nanoTime())
-            .join();
-    requireApplied(write);
-    return write;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Measurements.Write write =
+          sendWrite(
+                  client.withTimeout(timeout),
+                  request,
+                  List.of(evidence),
+                  lastGeneration.incrementAndGet(),
+                  _ -> digest,
+                  System.nanoTime())
+              .join();
+      // An outcome is unknown only after the timeout, so an earlier failure has changed nothing.
+      if (write.isApplied() || System.nanoTime() >= deadlineNanos) {
+        requireApplied(write);
+        return write;
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
   }
 
   /** Throws, with the cause of the last failure, unless the write was applied. */
