@@ -190,7 +190,10 @@ final class Convergence {
             }
           });
     }
-    scheduler.runUntil(mismatches::isEmpty, POLL_NANOS);
+    if (!scheduler.runUntil(mismatches::isEmpty, POLL_NANOS)) {
+      // A full outbox also stops the run that would make a withdrawn fact FAILED again.
+      workload.removeAbandonedSubscription(fetchShardStatuses());
+    }
     return List.copyOf(mismatches);
   }
 
