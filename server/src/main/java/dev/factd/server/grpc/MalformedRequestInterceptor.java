@@ -38,6 +38,10 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
     return ServerInterceptors.intercept(wrapped.build(), new MalformedRequestInterceptor());
   }
 
+  static Status toStatus(InvalidProtocolBufferException cause) {
+    return Status.INVALID_ARGUMENT.withDescription("malformed request: " + cause.getMessage());
+  }
+
   // ServerInterceptors.useInputStreamMessages would also copy every response twice.
   @SuppressWarnings("unchecked") // The interceptor passes only parsed requests to the handler.
   private static <Q, R> ServerMethodDefinition<Object, R> wrapMethod(
@@ -80,9 +84,7 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
         }
         if (message instanceof InvalidProtocolBufferException cause) {
           isRefused = true;
-          call.close(
-              Status.INVALID_ARGUMENT.withDescription("malformed request: " + cause.getMessage()),
-              new Metadata());
+          call.close(toStatus(cause), new Metadata());
         } else {
           super.onMessage(message);
         }

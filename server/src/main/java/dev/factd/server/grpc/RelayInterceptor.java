@@ -76,8 +76,14 @@ public final class RelayInterceptor implements ServerInterceptor {
       return refuseCall(
           call, Status.UNAVAILABLE.withDescription("node " + nodeId + " has its address"));
     }
-    return new MalformedRequestInterceptor()
-        .interceptCall(call, headers, (_, _) -> startRelay(call, headers, targetId));
+    if (AuthorizationInterceptor.GRANT.get() == null) {
+      // All relayed streams to a node share the stream limit of one connection.
+      return refuseCall(
+          call,
+          Status.INVALID_ARGUMENT.withDescription(
+              "a health check needs no token, so it cannot be relayed with factd-node-id"));
+    }
+    return startRelay(call, headers, targetId);
   }
 
   private <Q, R> ServerCall.Listener<Q> startRelay(

@@ -1,5 +1,6 @@
 package dev.factd.server.grpc;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -65,11 +66,17 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
   @Override
   public void onMessage(Q request) {
-    queueStep(
-        () -> {
-          Objects.requireNonNull(outbound).sendMessage(request);
-          needsRequest = true;
-        });
+    queueStep(() -> relayRequest(request));
+  }
+
+  /** A request that does not parse arrives as its exception; see {@link MalformedRequestInterceptor}. */
+  private void relayRequest(Q request) {
+    if (request instanceof InvalidProtocolBufferException cause) {
+      close(MalformedRequestInterceptor.toStatus(cause));
+    } else {
+      Objects.requireNonNull(outbound).sendMessage(request);
+      needsRequest = true;
+    }
   }
 
   @Override

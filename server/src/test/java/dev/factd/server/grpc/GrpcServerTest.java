@@ -1,5 +1,15 @@
 package dev.factd.server.grpc;
 
+import com.google.common.io.Closer;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.Headers;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.health.v1.HealthCheckRequest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -68,6 +78,8 @@ final class GrpcServerTest {
   private volatile Consumer<WorkRequest> workHandler = _ -> {};
   private volatile ByteString lookupValue = ByteString.EMPTY;
   private volatile Authorizer.Grant grant = () -> {};
+  private final Closer resources = Closer.create();
+  private NodeApi node;
   private GrpcServer server;
   private ManagedChannel channel;
   private FactdGrpc.FactdBlockingV2Stub stub;
@@ -75,7 +87,7 @@ final class GrpcServerTest {
   @BeforeEach
   @SuppressWarnings("unchecked") // The casts follow the signatures of NodeApi.
   void startServer() throws IOException {
-    NodeApi node =
+    node =
         Reflection.newProxy(
             NodeApi.class,
             (_, method, arguments) ->
@@ -92,27 +104,41 @@ final class GrpcServerTest {
                   }
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
+    startNode(2, Topology.getDefaultInstance());
+  }
+
+  /** Starts a server and connects {@link #channel} to it. */
+  private void startNode(int nodeId, Topology topology) throws IOException {
     server =
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
             () -> 0,
             (_, _) -> () -> grant.checkNotRevoked(),
-            new RelayInterceptor(0, node::getTopology, null, _ -> false),
+            new RelayInterceptor(nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
             null);
-    server.start();
+    resources.register(server).start();
     channel =
         Grpc.newChannelBuilderForAddress(
                 "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .build();
+    resources.register(channel::shutdownNow);
     stub = FactdGrpc.newBlockingV2Stub(channel);
   }
 
+  /** Returns a channel whose calls a second server relays to the first. */
+  private Channel startRelay() throws IOException {
+    NodeInfo.Builder target = NodeInfo.newBuilder().setId(2).setClientAddress("127.0.0.1:" + server.getPort());
+    startNode(0, Topology.newBuilder().addNodes(target).build());
+    Metadata headers = new Metadata();
+    headers.put(Headers.NODE_ID, "2");
+    return ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
   @AfterEach
-  void stopServer() {
-    channel.shutdownNow();
-    server.close();
+  void stopServer() throws IOException {
+    resources.close();
   }
 
   @ParameterizedTest
@@ -364,19 +390,50 @@ final class GrpcServerTest {
   }
 
   @Test
-  void closesTheSessionAfterAMalformedRequest() throws Exception {
+  void relayRefusesACallThatNeedsNoToken() throws Exception {
+    var health = HealthGrpc.newBlockingV2Stub(startRelay());
+    assertThatThrownBy(() -> health.watch(HealthCheckRequest.getDefaultInstance()).read())
+        .hasMessageStartingWith("INVALID_ARGUMENT: a health check");
+  }
+
+  @Test
+  void relayRefusesASecondRequestOfAUnaryCall() throws Exception {
+    ClientCall<LookupRequest, LookupResponse> call =
+        startRelay()
+            .newCall(
+                FactdGrpc.getLookupMethod().toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
+                CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(30)));
+    CompletableFuture<Status> closeStatus = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            closeStatus.complete(status);
+          }
+        },
+        new Metadata());
+    call.sendMessage(createLookup(0, 1));
+    call.sendMessage(createLookup(0, 1));
+    // The relay has no flow control for such a call, so it relies on this check of gRPC.
+    assertThat(closeStatus.join().getCode()).isEqualTo(Status.Code.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesTheSessionAfterAMalformedRequest(boolean isRelayed) throws Exception {
     MethodDescriptor.Marshaller<BytesValue> marshaller =
         ProtoUtils.marshaller(BytesValue.getDefaultInstance());
     var call =
         ClientCalls.blockingBidiStreamingCall(
-            channel,
+            isRelayed ? startRelay() : channel,
             FactdGrpc.getWorkMethod().toBuilder(marshaller, marshaller).build(),
             CallOptions.DEFAULT);
+    await().until(workSink::isDone);
     // Field 1 of a WorkRequest is a message, and this one is truncated.
     call.write(BytesValue.of(ByteString.copyFrom(new byte[] {0x0a, 0x7f})));
-    assertThat(isSessionClosed.join()).isTrue();
+    assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
     assertThatThrownBy(() -> readAll(call))
-        .hasMessageStartingWith("INVALID_ARGUMENT: malformed request");
+        .hasMessageStartingWith("INVALID_ARGUMENT: " + (isRelayed ? "relayed to node 2: " : "") + "malformed request");
   }
 
   @Test
