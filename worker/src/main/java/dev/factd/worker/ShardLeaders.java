@@ -35,14 +35,7 @@ final class ShardLeaders {
   }
 
   @Nullable NodeConnection findLeader(int shard) {
-    List<ShardInfo> shards = cluster.getTopology().getShardsList();
     Leader leader = leadersByShard.get(shard);
-    // A node of version 0.1.0 reports no term, so its topology cannot be ordered.
-    if (shard < shards.size()
-        && shards.get(shard).hasLeader()
-        && shards.get(shard).getLeaderTerm() == 0) {
-      return cluster.findNode(shards.get(shard).getLeader());
-    }
     return leader == null ? null : leader.node();
   }
 

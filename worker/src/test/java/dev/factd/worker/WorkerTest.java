@@ -356,6 +356,7 @@ class WorkerTest {
     grantLease(1, 1);
     Result first = getResult(takeResults());
     cluster.leaderId = 1;
+    cluster.leaderTerm = 2;
     cluster.killNode(0);
     answerResults(takeResults(), Outcome.OUTCOME_NOT_LEADER);
     stream = takeResults();

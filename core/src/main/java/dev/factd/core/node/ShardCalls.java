@@ -130,7 +130,7 @@ final class ShardCalls {
     if (pending == null) {
       return;
     }
-    if (reply.getTerm() != 0 && reply.getTerm() < pending.defineTerm) {
+    if (reply.getTerm() < pending.defineTerm) {
       // The copy for the later term may not have run yet, and would undo the caller's next delete.
       return;
     }
