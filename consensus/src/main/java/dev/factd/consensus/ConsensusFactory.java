@@ -25,6 +25,12 @@ public interface ConsensusFactory {
   void deleteGroup(int groupId);
 
   /**
+   * Moves any files of a replica aside for the operator, without blocking. It first stops the
+   * replica if that is open. The group's next replica on this node starts empty.
+   */
+  void quarantineGroup(int groupId);
+
+  /**
    * Declares that a group was created during this run of the node, so no recovery flag concerns it.
    */
   default void markNewGroup(int groupId) {}

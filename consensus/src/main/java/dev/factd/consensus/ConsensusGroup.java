@@ -38,6 +38,9 @@ public interface ConsensusGroup {
    */
   void changeMembers(Members target);
 
+  /** Stops the replica and keeps its data. The state machine gets no further calls. */
+  void close();
+
   /** Stops the replica and deletes its data. The state machine gets no further calls. */
   void destroy();
 }

@@ -121,8 +121,22 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     if (groups.containsKey(groupId)) {
       throw new IllegalStateException("cannot delete group " + groupId + ", which was opened");
     }
+    // The recovered layout may lack the move that brought the only surviving copy here.
+    queueRemoval(groupId, context.settings().override().isActive());
+  }
+
+  @Override
+  public synchronized void quarantineGroup(int groupId) {
+    RaftGroup previous = groups.remove(groupId);
+    if (previous != null) {
+      deletion = CompletableFuture.allOf(deletion, previous.stop(false));
+    }
+    queueRemoval(groupId, true);
+  }
+
+  private void queueRemoval(int groupId, boolean shouldKeepCopy) {
     newGroupIds.add(groupId);
-    deletion = deletion.thenRunAsync(() -> deleteFiles(groupId), backgroundThreads);
+    deletion = deletion.thenRunAsync(() -> removeFiles(groupId, shouldKeepCopy), backgroundThreads);
   }
 
   @Override
@@ -130,10 +144,9 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     newGroupIds.add(groupId);
   }
 
-  private void deleteFiles(int groupId) {
+  private void removeFiles(int groupId, boolean shouldKeepCopy) {
     try {
-      if (context.settings().override().isActive()) {
-        // The recovered layout may lack the move that brought the only surviving copy here.
+      if (shouldKeepCopy) {
         GroupStorage.quarantineGroup(context.dataDirectory(), groupId);
       } else {
         GroupStorage.delete(context.dataDirectory(), groupId);

@@ -183,6 +183,11 @@ final class RaftGroup implements ConsensusGroup {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // close and openGroup wait for it.
+  public void close() {
+    var _ = stop(false);
+  }
+
+  @Override
   public void destroy() {
     stop(true);
   }

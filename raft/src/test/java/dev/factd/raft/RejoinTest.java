@@ -285,7 +285,21 @@ class RejoinTest {
           cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS));
       cluster.startNodes(0);
       cluster.getNode(0).node().consensus.deleteGroup(unlistedId);
-      await().until(() -> Files.exists(dataDirectory.resolve("damaged/" + unlistedId + "/term")));
+      await().until(() -> Files.exists(dataDirectory.resolve("orphaned/" + unlistedId + "/term")));
+    }
+  }
+
+  @Test
+  void quarantineStopsAnOpenReplicaAndKeepsItsFiles() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startVoters();
+      cluster.commitValues(1, 10);
+
+      cluster.getNode(0).node().consensus.quarantineGroup(cluster.groupId);
+
+      Path copy = cluster.getDataDirectory(0).resolve("orphaned/" + cluster.groupId);
+      await().until(() -> Files.exists(copy.resolve("term")));
+      assertThat(cluster.getGroupDirectory(0)).doesNotExist();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.factd.core.fact;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.factd.core.table.ByteReader;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -74,10 +76,10 @@ public final class Dictionary {
   }
 
   static Dictionary readFrom(DataInputStream input) throws IOException {
-    byte[][] words = new byte[input.readInt()][];
-    for (int id = 0; id < words.length; id++) {
-      words[id] = input.readNBytes(input.readInt());
+    List<byte[]> words = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      words.add(input.readNBytes(input.readInt()));
     }
-    return new Dictionary(words);
+    return new Dictionary(words.toArray(byte[][]::new));
   }
 }

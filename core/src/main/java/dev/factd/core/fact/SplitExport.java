@@ -34,10 +34,13 @@ public final class SplitExport {
 
   /**
    * Returns the cursor with which {@code child}, whose state is {@code store}, starts or resumes.
+   *
+   * @param raftTerm the child's term, which is at least its last recovery epoch
    */
-  public static SplitCursor createFirstCursor(int child, FactStore store) {
+  public static SplitCursor createFirstCursor(int child, FactStore store, long raftTerm) {
     return SplitCursor.newBuilder()
         .setNewShard(child)
+        .setMinVersion(raftTerm)
         .setPosition(store.getOutbox().getLastVersion())
         .setWordCount(store.getDictionary().getSize())
         .build();
@@ -67,7 +70,7 @@ public final class SplitExport {
               advanceCursor(next, addPage(store.getSegments().table, position, this::addSegment)));
       case PHASE_FACTS ->
           part.setNext(advanceCursor(next, addPage(store.getTable(), position, this::addFact)));
-      default -> addCompletion(term);
+      default -> addCompletion(term, cursor.getMinVersion());
     }
     return part.setOperations(UnsafeByteOperations.unsafeWrap(operations.takeBytes())).build();
   }
@@ -113,10 +116,11 @@ public final class SplitExport {
     return record.getBytes().length;
   }
 
-  private void addCompletion(long term) {
+  private void addCompletion(long term, long minVersion) {
+    long lastVersion = Math.max(minVersion, store.getOutbox().getLastVersion());
     operations.replaceSubscriptions(store.getOutbox());
     operations.recordSweep(store.getSweptRevision());
     operations.setSplitState(
-        new SplitState(child, map, term, store.getOutbox().getLastVersion(), false));
+        new SplitState(child, map, term, lastVersion, false));
   }
 }

@@ -71,9 +71,8 @@ final class ShardForwarder {
 
     /** Only a lost message needs a resend, so a key that waits for a repair backs off. */
     boolean isResendDue(long now) {
-      long backoffNanos =
-          immediate.isEmpty() && !waiting.isEmpty() ? (updateNanos - createdNanos) / 2 : 0;
-      return now - updateNanos >= Math.max(RESEND_NANOS, backoffNanos);
+      boolean isOnlyWaiting = immediate.isEmpty() && !waiting.isEmpty();
+      return now - updateNanos >= getResendDelayNanos(isOnlyWaiting ? updateNanos - createdNanos : 0);
     }
   }
 
@@ -110,6 +109,10 @@ final class ShardForwarder {
             .build();
     delayLimit = new DelayLimit("lookups for the leader of shard " + shard, MAX_REQUEST_KEY_COUNT);
     sendTask = new CoalescedTask(loop, this::sendRequests);
+  }
+
+  static long getResendDelayNanos(long waitedNanos) {
+    return Math.max(RESEND_NANOS, waitedNanos / 2);
   }
 
   boolean hasKeys() {

@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
@@ -29,6 +30,8 @@ final class ReplicaManager {
 
   // 0 until the first update.
   private int knownShardCount;
+  // Of the last update, or else of the layout with which the node started.
+  private long knownGeneration;
 
   /** Any thread may call {@code layoutSupplier}. */
   ReplicaManager(
@@ -45,30 +48,64 @@ final class ReplicaManager {
     this.directory = directory;
     this.layoutSupplier = layoutSupplier;
     this.random = random;
+    knownGeneration = layoutSupplier.get().getGeneration();
   }
 
   /** Opens and deletes replicas. The layout must be at least as new as this run of the node. */
   void updateReplicas() {
     ClusterLayout layout = layoutSupplier.get();
+    ConsensusFactory consensus = environment.getConsensusFactory();
+    // A recovered layout may lack the move that brought the newest copy of a shard here.
+    boolean followsRecovery = host.getEvidence().getRecoveryEpoch() > knownGeneration;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Placement placement = layout.getShards(shard);
       ShardReplica replica = shards.getReplica(shard);
+      int groupId = LeaderDirectory.getGroupId(shard);
+      boolean isHost = Layouts.listHosts(placement).contains(nodeId);
       if (knownShardCount > 0 && shard >= knownShardCount) {
-        environment.getConsensusFactory().markNewGroup(LeaderDirectory.getGroupId(shard));
+        // Any files are from a split that a recovery has lost. If the parent has lost it too,
+        // they would replace the parent's newer facts.
+        if (!isHost || isParentUnsplit(layout, shard)) {
+          consensus.quarantineGroup(groupId);
+        }
+        consensus.markNewGroup(groupId);
       }
-      if (Layouts.listHosts(placement).contains(nodeId)) {
+      if (isHost) {
         if (replica == null) {
           openReplica(shard, placement);
         }
+      } else if (followsRecovery) {
+        closeReplica(shard);
+        consensus.quarantineGroup(groupId);
       } else if (replica != null) {
         shards.setReplica(shard, null);
         replica.destroy();
       } else if (knownShardCount == 0) {
         // The replica may have moved away while this node was down.
-        environment.getConsensusFactory().deleteGroup(LeaderDirectory.getGroupId(shard));
+        consensus.deleteGroup(groupId);
       }
     }
+    // A recovery has lost these splits. The layout repeats those that the parent has not lost.
+    for (int shard = layout.getShardsCount(); shard < knownShardCount; shard++) {
+      closeReplica(shard);
+    }
     knownShardCount = layout.getShardsCount();
+    knownGeneration = layout.getGeneration();
+  }
+
+  /** Returns whether the leader of the parent of {@code child} reports that it has not split. */
+  private boolean isParentUnsplit(ClusterLayout layout, int child) {
+    int parent = Layouts.getShardMap(layout).getParent(child);
+    Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(parent));
+    return leadership != null && leadership.getSplitShardCount() <= child;
+  }
+
+  private void closeReplica(int shard) {
+    ShardReplica replica = shards.getReplica(shard);
+    if (replica != null) {
+      shards.setReplica(shard, null);
+      replica.close();
+    }
   }
 
   /** A node that is only in the target is not in the replicas, so it cannot found a group. */

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import java.io.EOFException;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.FeedEntry;
@@ -88,7 +89,11 @@ final class RootSnapshot implements StateMachine.Snapshot {
     rows.sortTombstones();
     List<FeedEntry> unstableEntries = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
-      unstableEntries.add(FeedEntry.parseDelimitedFrom(input));
+      FeedEntry entry = FeedEntry.parseDelimitedFrom(input);
+      if (entry == null) {
+        throw new EOFException("the root snapshot lacks " + count + " unstable entries");
+      }
+      unstableEntries.add(entry);
     }
     return new Contents(header, history, rows, unstableEntries);
   }

@@ -31,7 +31,7 @@ final class ShardImporter {
   }
 
   void start() {
-    requestPart(SplitExport.createFirstCursor(replica.shard, store));
+    requestPart(SplitExport.createFirstCursor(replica.shard, store, raftTerm));
   }
 
   void stop() {

@@ -81,10 +81,19 @@ public final class ShardReplica implements StateMachine {
 
   /** Stops the replica and deletes its data. */
   public void destroy() {
+    stopReplica(ConsensusGroup::destroy);
+  }
+
+  /** Stops the replica and keeps its log and snapshot. */
+  public void close() {
+    stopReplica(ConsensusGroup::close);
+  }
+
+  private void stopReplica(Consumer<ConsensusGroup> groupStopper) {
     loop.execute(
         () -> {
           isCaughtUp = false;
-          getGroup().destroy();
+          groupStopper.accept(getGroup());
           onLeaderStop();
           store.destroy();
         });
@@ -307,9 +316,13 @@ public final class ShardReplica implements StateMachine {
     }
   }
 
+  private boolean needsImport() {
+    return shard >= host.getShardMap().foundingCount()
+        && store.getSplitState().equals(SplitState.NONE);
+  }
+
   private void startRole() {
-    if (shard >= host.getShardMap().foundingCount()
-        && store.getSplitState().equals(SplitState.NONE)) {
+    if (needsImport()) {
       importer = new ShardImporter(this, store, leadingTerm);
       importer.start();
     } else {
@@ -344,7 +357,10 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void startEpoch(long epoch) {
-    store.startEpoch(shard, epoch);
+    // An import resumes after the last version, so it raises the version only when it completes.
+    if (!needsImport()) {
+      store.startEpoch(shard, epoch);
+    }
   }
 
   @Override

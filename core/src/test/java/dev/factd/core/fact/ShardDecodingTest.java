@@ -1,5 +1,6 @@
 package dev.factd.core.fact;
 
+import dev.factd.protocol.ShardMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -31,36 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** The decoders of shard log entries and shard snapshots. */
 class ShardDecodingTest {
   private static final long TERM = 7;
-
-  private static final class MemoryNoticeLog implements NoticeLog {
-    private final NavigableMap<Long, byte[]> chunks = new TreeMap<>();
-
-    @Override
-    public void appendChunk(long lastVersion, byte[] chunk) {
-      chunks.put(lastVersion, chunk);
-    }
-
-    @Override
-    public byte @Nullable [] readChunkAfter(long version) {
-      Map.Entry<Long, byte[]> entry = chunks.higherEntry(version);
-      return entry == null ? null : entry.getValue();
-    }
-
-    @Override
-    public void trimThrough(long version) {
-      chunks.headMap(version, true).clear();
-    }
-
-    @Override
-    public long getByteCount() {
-      return chunks.values().stream().mapToLong(chunk -> chunk.length).sum();
-    }
-
-    @Override
-    public void destroy() {
-      chunks.clear();
-    }
-  }
 
   /** A random entry, and the state that it must produce. */
   private static final class Sample {
@@ -104,6 +75,9 @@ class ShardDecodingTest {
       }
       sweptRevision = random.nextLong() >>> 1;
       entry.recordSweep(sweptRevision);
+      if (random.nextBoolean()) {
+        entry.setSplitState(new SplitState(0, new ShardMap(1, 2), random.nextInt(9), 0, false));
+      }
       payload = entry.takeBytes();
     }
   }
@@ -144,6 +118,17 @@ class ShardDecodingTest {
         .isInstanceOfAny(IOException.class, IndexOutOfBoundsException.class);
   }
 
+  @Property(seed = "4", tries = 2000)
+  void damagedSnapshotIsReadOrThrowsAnException(@ForAll Random random) throws IOException {
+    byte[] snapshot = writeSnapshot(applyEntry(new Sample(random).payload));
+    // The two table sizes are allocated at once. Only the file's checksum protects them.
+    snapshot[random.nextInt(2 * Integer.BYTES, snapshot.length)] = (byte) random.nextInt();
+
+    Throwable failure = catchThrowable(() -> readSnapshot(snapshot));
+
+    assertThat(failure instanceof Error).as("%s", failure).isFalse();
+  }
+
   @Example
   void entryOfAnotherTermOrAfterAGapStopsTheReplica() {
     ShardEntry entry = new ShardEntry();
@@ -155,7 +140,7 @@ class ShardDecodingTest {
   }
 
   private static FactStore applyEntry(byte[] payload) {
-    FactStore store = new FactStore(new EvidenceTable(), new MemoryNoticeLog());
+    FactStore store = new FactStore(new EvidenceTable(), new TestNoticeLog());
     ShardEntry.apply(payload, TERM, store);
     return store;
   }
@@ -170,6 +155,6 @@ class ShardDecodingTest {
 
   private static FactStore readSnapshot(byte[] snapshot) throws IOException {
     return FactStore.readSnapshot(
-        new ByteArrayInputStream(snapshot), new EvidenceTable(), new MemoryNoticeLog());
+        new ByteArrayInputStream(snapshot), new EvidenceTable(), new TestNoticeLog());
   }
 }

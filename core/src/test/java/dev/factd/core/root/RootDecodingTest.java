@@ -1,5 +1,11 @@
 package dev.factd.core.root;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import dev.factd.core.table.RecordTable;
+import net.jqwik.api.Example;
+import com.google.protobuf.InvalidProtocolBufferException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +60,55 @@ class RootDecodingTest {
 
     assertThatThrownBy(() -> RootSnapshot.read(new ByteArrayInputStream(snapshot, 0, length)))
         .isInstanceOfAny(IOException.class, IndexOutOfBoundsException.class);
+  }
+
+  @Property(seed = "3", tries = 2000)
+  void damagedRowsAreReadOrThrowAnException(@ForAll Random random) throws IOException {
+    RootState state = createState(random);
+    byte[] snapshot = writeSnapshot(state);
+    // The rows follow the table sizes, which only the file's checksum protects.
+    ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    for (RecordTable table : state.table.getRows().records) {
+      RecordTable.Snapshot tableSnapshot = table.captureSnapshot();
+      tableSnapshot.writeTo(new DataOutputStream(rows));
+      tableSnapshot.close();
+    }
+    snapshot[snapshot.length - 1 - random.nextInt(rows.size() + Integer.BYTES)] = (byte) random.nextInt();
+
+    Throwable failure = catchThrowable(() -> RootSnapshot.read(new ByteArrayInputStream(snapshot)));
+
+    assertThat(failure instanceof Error).as("%s", failure).isFalse();
+  }
+
+  @Example
+  void missingUnstableEntryIsRejected() throws IOException {
+    byte[] snapshot = writeSnapshot(createState(new Random(1)));
+    snapshot[snapshot.length - 1] = 1;
+
+    assertThatThrownBy(() -> RootSnapshot.read(new ByteArrayInputStream(snapshot)))
+        .isInstanceOf(EOFException.class);
+  }
+
+  @Property(seed = "4", tries = 2000)
+  void damagedEntryThatParsesAppliesAndSurvivesASnapshot(@ForAll Random random) throws IOException {
+    RootState state = createState(random);
+    long revision = state.table.getRevision() + 1;
+    RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
+    entry.addWritesBuilder().getRequestBuilder().setId(createId(revision))
+        .addChanges(drawChange(random)).addChanges(drawChange(random));
+    byte[] payload = entry.build().toByteArray();
+    payload[random.nextInt(payload.length)] = (byte) random.nextInt();
+    try {
+      state.applyEntry(revision, RootEntry.parseFrom(payload));
+    } catch (InvalidProtocolBufferException _) {
+      return;
+    }
+
+    RootSnapshot.Contents contents = RootSnapshot.read(new ByteArrayInputStream(writeSnapshot(state)));
+
+    for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
+      assertThat(contents.rows().records[kind].getSize()).isEqualTo(state.table.getRowCount(kind));
+    }
   }
 
   private static RootState createState(Random random) {

@@ -3,7 +3,7 @@ package dev.factd.core.root;
 import dev.factd.core.api.EventLoop;
 
 /** Runs tasks at once. Its clock does not advance, so no timer is ever due. */
-final class StoppedLoop implements EventLoop {
+public final class StoppedLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     task.run();

@@ -12,4 +12,8 @@ public final class TestEvidence {
     table.put(hash, new RootRecord(ByteString.EMPTY, revision, revision, false, ByteString.EMPTY));
     table.setRevision(revision);
   }
+
+  public static void startEpoch(EvidenceTable table, long epoch) {
+    table.setRecoveryEpoch(epoch);
+  }
 }

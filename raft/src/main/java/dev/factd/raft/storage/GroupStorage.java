@@ -59,7 +59,7 @@ public record GroupStorage(
                 dataDirectory),
             e);
       }
-      Path target = quarantineGroup(dataDirectory, groupId);
+      Path target = moveGroup(dataDirectory, groupId, "damaged");
       LOG.warn("{}. Moved it to {}; group {} rejoins empty", e.getMessage(), target, groupId);
       return openVerified(disk, directory, segmentBytes, true);
     }
@@ -99,10 +99,20 @@ public record GroupStorage(
     }
   }
 
-  /** Moves the files of a closed replica, if it has any, to a new directory in {@code damaged}. */
-  public static Path quarantineGroup(Path dataDirectory, int groupId) throws IOException {
+  /**
+   * Moves the files of a closed replica, if it has any, to a new directory in {@code orphaned}.
+   * Unlike one in {@code damaged}, it does not prevent the founding of the group.
+   */
+  public static void quarantineGroup(Path dataDirectory, int groupId) throws IOException {
+    Path target = moveGroup(dataDirectory, groupId, "orphaned");
+    if (Files.exists(target)) {
+      LOG.warn("The recovered layout lacks this replica of group {}. Moved it to {}", groupId, target);
+    }
+  }
+
+  private static Path moveGroup(Path dataDirectory, int groupId, String parentName) throws IOException {
     Path directory = resolveGroup(dataDirectory, "groups", groupId);
-    Path firstTarget = resolveGroup(dataDirectory, "damaged", groupId);
+    Path firstTarget = resolveGroup(dataDirectory, parentName, groupId);
     Path target = firstTarget;
     for (int copyNumber = 2; Files.exists(target); copyNumber++) {
       target = Path.of(firstTarget + "." + copyNumber);

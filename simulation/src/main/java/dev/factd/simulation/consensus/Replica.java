@@ -159,6 +159,11 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public void close() {
+    throw new UnsupportedOperationException("the simulation has no recovery epoch that closes a replica");
+  }
+
+  @Override
   public void destroy() {
     isDestroyed = true;
     applier.stop();

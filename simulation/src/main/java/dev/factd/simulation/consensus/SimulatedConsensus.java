@@ -49,6 +49,11 @@ public final class SimulatedConsensus {
       int nodeId, SimulatedProcess process, Consumer<Replica> openListener) {
     return new ConsensusFactory() {
       @Override
+      public void quarantineGroup(int groupId) {
+        deleteGroup(groupId);
+      }
+
+      @Override
       public void deleteGroup(int groupId) {
         getDisk(nodeId).logs.remove(groupId);
       }

@@ -1,5 +1,7 @@
 package dev.factd.systemtests.scenarios;
 
+import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
+import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
@@ -112,6 +114,30 @@ class RecoveryTest {
     }
   }
 
+  @ConcurrentTest
+  void shardOfALostSplitDoesNotReplaceNewerFacts() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      LocalNode node = cluster.getProcesses().getNode(0);
+      node.saveDataDirectory();
+      splitFirstShard(client);
+      restoreDirectoryExceptGroup(node, 2);
+      node.restart("--trust-disk");
+      List<String> keys = createKeys("quote/", 20);
+      client.defineAll(createDefinitions(keys, "copy"));
+
+      splitFirstShard(client);
+
+      assertThat(client.lookupAll(keys)).allMatch(result -> result.getStatus() == FACT_STATUS_STALE);
+      assertThat(node.getDataDirectory().resolve("orphaned/2")).isDirectory();
+    }
+  }
+
+  private static void splitFirstShard(FactdClient client) {
+    client.splitShards(2);
+    waitUntil("the split has ended", () -> client.getTopology().getShardsCount() == 2);
+  }
+
   private static long repairQuote(TestCluster cluster, long expectedValue) {
     try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
       return cluster.waitForValue("quote", expectedValue);
@@ -129,7 +155,7 @@ class RecoveryTest {
     Path groupDirectory = node.getDataDirectory().resolve("groups/" + groupId);
     Path currentCopy = Files.move(groupDirectory, directory.resolve("current-group"));
     node.restoreDataDirectory();
-    MoreFiles.deleteRecursively(groupDirectory);
+    MoreFiles.deleteRecursively(Files.createDirectories(groupDirectory));
     Files.move(currentCopy, groupDirectory);
   }
 

@@ -157,6 +157,7 @@ class RepairTest extends SharedClusterTestBase {
             assertThat(explanation.getAttemptCount()).isGreaterThanOrEqualTo(3);
           });
       assertThat(client.explain(crashingKey).getCommitVersion()).isEqualTo(oldVersion);
+      assertThat(client.lookup(crashingKey).getVersion()).as("the version of the withdrawal").isGreaterThan(oldVersion);
 
       client.delete(crashingKey);
       cluster.waitForValue(crashingKey, 2);

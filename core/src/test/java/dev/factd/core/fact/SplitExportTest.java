@@ -1,0 +1,78 @@
+package dev.factd.core.fact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.Members;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.StoppedLoop;
+import dev.factd.core.shard.ShardHost;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.SplitPart;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SplitExportTest {
+  private static final ShardMap MAP = new ShardMap(1, 2);
+  private static final long EPOCH = 1_000_000;
+
+  @Test
+  void recoveryEpochDuringAnImportSkipsNoNoticeAndReusesNoVersion() {
+    NoticeBatch.Builder notices = NoticeBatch.newBuilder().setLastVersion(20);
+    IntStream.rangeClosed(1, 20)
+        .forEach(version -> notices.addNoticesBuilder().setKey("quote/" + version).setVersion(version));
+    List<Notice> movedNotices =
+        notices.getNoticesList().stream().filter(notice -> MAP.getShard(notice.getKey()) == 1).toList();
+    FactStore child = createChildAfterEpoch();
+
+    importParts(createFrozenParent(notices.build()), child);
+
+    assertThat(child.getOutbox().readBatchAfter(0).getNoticesList()).isNotEmpty().isEqualTo(movedNotices);
+    assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+  }
+
+  private static FactStore createFrozenParent(NoticeBatch notices) {
+    FactStore parent = new FactStore(new EvidenceTable(), new TestNoticeLog());
+    ShardEntry entry = new ShardEntry();
+    entry.begin(1, 1);
+    entry.subscribe("cache", "", 1, false);
+    entry.addNotices(notices);
+    entry.setSplitState(new SplitState(0, MAP, 1, notices.getLastVersion(), true));
+    ShardEntry.apply(entry.takeBytes(), 1, parent);
+    return parent;
+  }
+
+  private static FactStore createChildAfterEpoch() {
+    ShardHost host =
+        Reflection.newProxy(
+            ShardHost.class,
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "getEvidence" -> new EvidenceTable();
+                  case "createNoticeLog" -> new TestNoticeLog();
+                  case "getShardMap" -> MAP.withShardCount(1);
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+    CommittedMembers members = CommittedMembers.createFounding(new Members(List.of(0), List.of()));
+    ShardReplica replica = new ShardReplica(1, members, host, new StoppedLoop(), 0);
+    replica.startEpoch(EPOCH);
+    replica.onCaughtUp();
+    return replica.getStore();
+  }
+
+  private static void importParts(FactStore parent, FactStore child) {
+    SplitPart part = SplitPart.newBuilder().setNext(SplitExport.createFirstCursor(1, child, EPOCH)).build();
+    for (long ordinal = 1; part.hasNext(); ordinal++) {
+      part = SplitExport.createPart(parent, 2, part.getNext());
+      ShardEntry entry = new ShardEntry();
+      entry.begin(EPOCH, ordinal);
+      entry.addOperations(part.getOperations().toByteArray());
+      ShardEntry.apply(entry.takeBytes(), EPOCH, child);
+    }
+  }
+}
