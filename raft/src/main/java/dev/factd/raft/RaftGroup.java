@@ -189,7 +189,7 @@ final class RaftGroup implements ConsensusGroup {
 
   @Override
   public void destroy() {
-    stop(true);
+    var _ = stop(true);
   }
 
   private void runOnReplica(Consumer<Replica> action) {

@@ -1,12 +1,12 @@
 package dev.factd.core.fact;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.factd.core.table.ByteReader;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The words that a shard's records share: key prefixes, function names and sets of function hashes.

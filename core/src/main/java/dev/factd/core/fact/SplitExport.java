@@ -120,7 +120,6 @@ public final class SplitExport {
     long lastVersion = Math.max(minVersion, store.getOutbox().getLastVersion());
     operations.replaceSubscriptions(store.getOutbox());
     operations.recordSweep(store.getSweptRevision());
-    operations.setSplitState(
-        new SplitState(child, map, term, lastVersion, false));
+    operations.setSplitState(new SplitState(child, map, term, lastVersion, false));
   }
 }

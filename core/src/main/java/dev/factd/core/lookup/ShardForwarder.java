@@ -72,7 +72,8 @@ final class ShardForwarder {
     /** Only a lost message needs a resend, so a key that waits for a repair backs off. */
     boolean isResendDue(long now) {
       boolean isOnlyWaiting = immediate.isEmpty() && !waiting.isEmpty();
-      return now - updateNanos >= getResendDelayNanos(isOnlyWaiting ? updateNanos - createdNanos : 0);
+      return now - updateNanos
+          >= getResendDelayNanos(isOnlyWaiting ? updateNanos - createdNanos : 0);
     }
   }
 

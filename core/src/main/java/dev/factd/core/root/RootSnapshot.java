@@ -1,12 +1,12 @@
 package dev.factd.core.root;
 
-import java.io.EOFException;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootSnapshotHeader;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

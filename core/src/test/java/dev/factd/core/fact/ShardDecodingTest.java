@@ -1,18 +1,17 @@
 package dev.factd.core.fact;
 
-import dev.factd.protocol.ShardMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.StateMachine;
-import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,13 +20,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Random;
-import java.util.TreeMap;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.jspecify.annotations.Nullable;
 
 /** The decoders of shard log entries and shard snapshots. */
 class ShardDecodingTest {

@@ -25,14 +25,19 @@ class SplitExportTest {
   void recoveryEpochDuringAnImportSkipsNoNoticeAndReusesNoVersion() {
     NoticeBatch.Builder notices = NoticeBatch.newBuilder().setLastVersion(20);
     IntStream.rangeClosed(1, 20)
-        .forEach(version -> notices.addNoticesBuilder().setKey("quote/" + version).setVersion(version));
+        .forEach(
+            version -> notices.addNoticesBuilder().setKey("quote/" + version).setVersion(version));
     List<Notice> movedNotices =
-        notices.getNoticesList().stream().filter(notice -> MAP.getShard(notice.getKey()) == 1).toList();
+        notices.getNoticesList().stream()
+            .filter(notice -> MAP.getShard(notice.getKey()) == 1)
+            .toList();
     FactStore child = createChildAfterEpoch();
 
     importParts(createFrozenParent(notices.build()), child);
 
-    assertThat(child.getOutbox().readBatchAfter(0).getNoticesList()).isNotEmpty().isEqualTo(movedNotices);
+    assertThat(child.getOutbox().readBatchAfter(0).getNoticesList())
+        .isNotEmpty()
+        .isEqualTo(movedNotices);
     assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);
   }
 
@@ -66,7 +71,8 @@ class SplitExportTest {
   }
 
   private static void importParts(FactStore parent, FactStore child) {
-    SplitPart part = SplitPart.newBuilder().setNext(SplitExport.createFirstCursor(1, child, EPOCH)).build();
+    SplitPart part =
+        SplitPart.newBuilder().setNext(SplitExport.createFirstCursor(1, child, EPOCH)).build();
     for (long ordinal = 1; part.hasNext(); ordinal++) {
       part = SplitExport.createPart(parent, 2, part.getNext());
       ShardEntry entry = new ShardEntry();

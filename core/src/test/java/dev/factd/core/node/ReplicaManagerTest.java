@@ -45,11 +45,25 @@ class ReplicaManagerTest {
     ShardHost host =
         createStub(
             ShardHost.class,
-            Map.of("getConfig", config, "getEvidence", evidence, "createNoticeLog", createStub(NoticeLog.class, Map.of())));
+            Map.of(
+                "getConfig",
+                config,
+                "getEvidence",
+                evidence,
+                "createNoticeLog",
+                createStub(NoticeLog.class, Map.of())));
     Environment environment =
-        createStub(Environment.class, Map.of("getShardLoop", loop, "getConsensusFactory", createRecordingFactory()));
+        createStub(
+            Environment.class,
+            Map.of("getShardLoop", loop, "getConsensusFactory", createRecordingFactory()));
     manager =
-        new ReplicaManager(host, environment, shards, new LeaderDirectory(loop), () -> layout, new SplittableRandom(1));
+        new ReplicaManager(
+            host,
+            environment,
+            shards,
+            new LeaderDirectory(loop),
+            () -> layout,
+            new SplittableRandom(1));
     manager.updateReplicas();
     calls.clear();
   }
@@ -85,7 +99,8 @@ class ReplicaManagerTest {
         (_, factoryMethod, arguments) -> {
           calls.add(factoryMethod.getName() + " " + arguments[0]);
           return Reflection.newProxy(
-              ConsensusGroup.class, (_, groupMethod, _) -> calls.add(groupMethod.getName() + " " + arguments[0]));
+              ConsensusGroup.class,
+              (_, groupMethod, _) -> calls.add(groupMethod.getName() + " " + arguments[0]));
         });
   }
 
@@ -94,7 +109,8 @@ class ReplicaManagerTest {
   }
 
   private static ClusterLayout createLayout(long generation, int... nodeIdsByShard) {
-    ClusterLayout.Builder builder = ClusterLayout.newBuilder().setGeneration(generation).setReplicaCount(1);
+    ClusterLayout.Builder builder =
+        ClusterLayout.newBuilder().setGeneration(generation).setReplicaCount(1);
     for (int nodeId : nodeIdsByShard) {
       builder.addShardsBuilder().addReplicas(nodeId);
     }

@@ -1,16 +1,13 @@
 package dev.factd.core.root;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.io.DataOutputStream;
-import java.io.EOFException;
-import dev.factd.core.table.RecordTable;
-import net.jqwik.api.Example;
-import com.google.protobuf.InvalidProtocolBufferException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -20,9 +17,12 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -73,7 +73,8 @@ class RootDecodingTest {
       tableSnapshot.writeTo(new DataOutputStream(rows));
       tableSnapshot.close();
     }
-    snapshot[snapshot.length - 1 - random.nextInt(rows.size() + Integer.BYTES)] = (byte) random.nextInt();
+    snapshot[snapshot.length - 1 - random.nextInt(rows.size() + Integer.BYTES)] =
+        (byte) random.nextInt();
 
     Throwable failure = catchThrowable(() -> RootSnapshot.read(new ByteArrayInputStream(snapshot)));
 
@@ -94,8 +95,12 @@ class RootDecodingTest {
     RootState state = createState(random);
     long revision = state.table.getRevision() + 1;
     RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
-    entry.addWritesBuilder().getRequestBuilder().setId(createId(revision))
-        .addChanges(drawChange(random)).addChanges(drawChange(random));
+    entry
+        .addWritesBuilder()
+        .getRequestBuilder()
+        .setId(createId(revision))
+        .addChanges(drawChange(random))
+        .addChanges(drawChange(random));
     byte[] payload = entry.build().toByteArray();
     payload[random.nextInt(payload.length)] = (byte) random.nextInt();
     try {
@@ -104,7 +109,8 @@ class RootDecodingTest {
       return;
     }
 
-    RootSnapshot.Contents contents = RootSnapshot.read(new ByteArrayInputStream(writeSnapshot(state)));
+    RootSnapshot.Contents contents =
+        RootSnapshot.read(new ByteArrayInputStream(writeSnapshot(state)));
 
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
       assertThat(contents.rows().records[kind].getSize()).isEqualTo(state.table.getRowCount(kind));

@@ -106,11 +106,13 @@ public record GroupStorage(
   public static void quarantineGroup(Path dataDirectory, int groupId) throws IOException {
     Path target = moveGroup(dataDirectory, groupId, "orphaned");
     if (Files.exists(target)) {
-      LOG.warn("The recovered layout lacks this replica of group {}. Moved it to {}", groupId, target);
+      LOG.warn(
+          "The recovered layout lacks this replica of group {}. Moved it to {}", groupId, target);
     }
   }
 
-  private static Path moveGroup(Path dataDirectory, int groupId, String parentName) throws IOException {
+  private static Path moveGroup(Path dataDirectory, int groupId, String parentName)
+      throws IOException {
     Path directory = resolveGroup(dataDirectory, "groups", groupId);
     Path firstTarget = resolveGroup(dataDirectory, parentName, groupId);
     Path target = firstTarget;

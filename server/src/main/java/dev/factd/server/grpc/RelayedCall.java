@@ -1,7 +1,7 @@
 package dev.factd.server.grpc;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.base.Throwables;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -69,7 +69,10 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     queueStep(() -> relayRequest(request));
   }
 
-  /** A request that does not parse arrives as its exception; see {@link MalformedRequestInterceptor}. */
+  /**
+   * A request that does not parse arrives as its exception; see {@link
+   * MalformedRequestInterceptor}.
+   */
   private void relayRequest(Q request) {
     if (request instanceof InvalidProtocolBufferException cause) {
       close(MalformedRequestInterceptor.toStatus(cause));

@@ -1,19 +1,10 @@
 package dev.factd.server.grpc;
 
-import com.google.common.io.Closer;
-import dev.factd.protocol.Topology;
-import dev.factd.protocol.NodeInfo;
-import dev.factd.protocol.Headers;
-import io.grpc.Channel;
-import io.grpc.ClientInterceptors;
-import io.grpc.stub.MetadataUtils;
-import io.grpc.health.v1.HealthGrpc;
-import io.grpc.health.v1.HealthCheckRequest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -22,12 +13,15 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Headers;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.Topology;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteId;
@@ -37,16 +31,21 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,6 +65,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests streaming, flow control and error mapping against scripted handlers. */
 final class GrpcServerTest {
@@ -115,7 +115,8 @@ final class GrpcServerTest {
             node,
             () -> 0,
             (_, _) -> () -> grant.checkNotRevoked(),
-            new RelayInterceptor(nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
+            new RelayInterceptor(
+                nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
             null);
     resources.register(server).start();
     channel =
@@ -129,11 +130,13 @@ final class GrpcServerTest {
 
   /** Returns a channel whose calls a second server relays to the first. */
   private Channel startRelay() throws IOException {
-    NodeInfo.Builder target = NodeInfo.newBuilder().setId(2).setClientAddress("127.0.0.1:" + server.getPort());
+    NodeInfo.Builder target =
+        NodeInfo.newBuilder().setId(2).setClientAddress("127.0.0.1:" + server.getPort());
     startNode(0, Topology.newBuilder().addNodes(target).build());
     Metadata headers = new Metadata();
     headers.put(Headers.NODE_ID, "2");
-    return ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+    return ClientInterceptors.intercept(
+        channel, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   @AfterEach
@@ -401,7 +404,9 @@ final class GrpcServerTest {
     ClientCall<LookupRequest, LookupResponse> call =
         startRelay()
             .newCall(
-                FactdGrpc.getLookupMethod().toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
+                FactdGrpc.getLookupMethod().toBuilder()
+                    .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                    .build(),
                 CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(30)));
     CompletableFuture<Status> closeStatus = new CompletableFuture<>();
     call.start(
@@ -433,7 +438,8 @@ final class GrpcServerTest {
     call.write(BytesValue.of(ByteString.copyFrom(new byte[] {0x0a, 0x7f})));
     assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
     assertThatThrownBy(() -> readAll(call))
-        .hasMessageStartingWith("INVALID_ARGUMENT: " + (isRelayed ? "relayed to node 2: " : "") + "malformed request");
+        .hasMessageStartingWith(
+            "INVALID_ARGUMENT: " + (isRelayed ? "relayed to node 2: " : "") + "malformed request");
   }
 
   @Test

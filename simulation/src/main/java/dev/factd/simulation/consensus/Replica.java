@@ -160,7 +160,8 @@ public final class Replica implements ConsensusGroup {
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException("the simulation has no recovery epoch that closes a replica");
+    throw new UnsupportedOperationException(
+        "the simulation has no recovery epoch that closes a replica");
   }
 
   @Override

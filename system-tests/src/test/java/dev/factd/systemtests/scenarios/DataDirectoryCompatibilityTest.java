@@ -39,7 +39,7 @@ class DataDirectoryCompatibilityTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"release-0.1.0", "release-0.2.0", "release-0.3.0"})
+  @ValueSource(strings = {"release-0.1.0", "release-0.2.0", "release-0.3.0", "release-0.4.0"})
   void nodeServesAndRepairsStoredContent(String fixtureName) throws Exception {
     Path fixture =
         Path.of(Resources.getResource(DataDirectoryCompatibilityTest.class, fixtureName).toURI());

@@ -13,6 +13,7 @@ import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
@@ -81,8 +82,10 @@ final class DataDirectoryWriterMain {
   private void writeFixture(Path outputDirectory) throws Exception {
     restartNode("--sweep-interval-ms=100");
     writeSweptFact();
+    writeWithdrawnFact();
     restartNode(DISABLE_SWEEP_FLAG);
     writeSection(SECTIONS.getFirst());
+    splitShards(3);
 
     NodeStatus status = client.getNodeStatus();
     restartNode(DISABLE_SWEEP_FLAG, "--snapshot-log-bytes=1024");
@@ -93,6 +96,8 @@ final class DataDirectoryWriterMain {
 
     restartNode(DISABLE_SWEEP_FLAG);
     writeSection(SECTIONS.getLast());
+    splitShards(4);
+    commitInEveryShard();
     Files.write(outputDirectory.resolve(CONTENT_FILE), StoredContent.listContent(client));
     node.kill();
     writeArchive(outputDirectory.resolve(ARCHIVE_FILE));
@@ -112,6 +117,30 @@ final class DataDirectoryWriterMain {
     waitUntil("the tombstone is dropped", () -> client.getNodeStatus().getTombstoneCount() == 0);
   }
 
+  private void writeWithdrawnFact() {
+    client.put("withdrawn", encodeNumber(7));
+    try (Worker _ =
+        cluster.buildWorker().register("failing", Fixtures.copyEvidence("withdrawn")).start()) {
+      client.define(Fixtures.createDefinition("fact/withdrawn", "failing"));
+      long version = cluster.waitForValue("fact/withdrawn", 7);
+      client.delete("withdrawn");
+      waitUntil(
+          "the fact is withdrawn", () -> client.lookup("fact/withdrawn").getVersion() > version);
+    }
+  }
+
+  private void splitShards(int shardCount) {
+    client.splitShards(shardCount);
+    waitUntil("the split has ended", () -> client.getTopology().getShardsCount() == shardCount);
+  }
+
+  /** {@link StoredContent} needs a notice with each shard's last version. */
+  private void commitInEveryShard() {
+    try (Worker _ = startWorker(cluster.getOptions())) {
+      createKeys("fact/split/", 16).forEach(key -> defineFact(key, 1, "log/w1"));
+    }
+  }
+
   private void writeSection(String section) {
     String prefix = "fact/" + section;
     List<String> wideKeys = createKeys(section + "w", WIDE_INPUT_COUNT);
@@ -121,7 +150,12 @@ final class DataDirectoryWriterMain {
     // Stores a reserved log index.
     cluster.putUntilOverwritten(section + "overwritten");
     client.setHoldPolicy(section, Duration.ZERO);
-    client.subscribe(section, "fact/");
+    client.subscribe(
+        SubscribeRequest.newBuilder()
+            .setName(section)
+            .setPrefix("fact/")
+            .setIncludeValues(true)
+            .build());
     // No later worker offers this function, so its facts stay STALE.
     String function = section + "sum";
     try (Worker _ = startWorker(cluster.getOptions());

@@ -1,11 +1,11 @@
 package dev.factd.systemtests.scenarios;
 
-import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
-import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
+import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
+import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
@@ -128,7 +128,8 @@ class RecoveryTest {
 
       splitFirstShard(client);
 
-      assertThat(client.lookupAll(keys)).allMatch(result -> result.getStatus() == FACT_STATUS_STALE);
+      assertThat(client.lookupAll(keys))
+          .allMatch(result -> result.getStatus() == FACT_STATUS_STALE);
       assertThat(node.getDataDirectory().resolve("orphaned/2")).isDirectory();
     }
   }

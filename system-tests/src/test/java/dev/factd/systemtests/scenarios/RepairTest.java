@@ -157,7 +157,9 @@ class RepairTest extends SharedClusterTestBase {
             assertThat(explanation.getAttemptCount()).isGreaterThanOrEqualTo(3);
           });
       assertThat(client.explain(crashingKey).getCommitVersion()).isEqualTo(oldVersion);
-      assertThat(client.lookup(crashingKey).getVersion()).as("the version of the withdrawal").isGreaterThan(oldVersion);
+      assertThat(client.lookup(crashingKey).getVersion())
+          .as("the version of the withdrawal")
+          .isGreaterThan(oldVersion);
 
       client.delete(crashingKey);
       cluster.waitForValue(crashingKey, 2);
