@@ -220,3 +220,74 @@ single runs on three nodes and three shared cores.
 | The slot count no longer bounds the outstanding reads of a worker. | 6,000 facts without hints read one 1 MiB record on 32 slots. In one run, 574 reads were outstanding, and the node ended the stream at 128 MiB. All facts still committed. | That run already counted reads toward the prefetch size, which is a mean and misses a first burst. Left, and stated in `docs/java-sdk.md`. |
 | The position that shards exchange under churn has a new scale. | Reading | Left. During a rolling upgrade, old leaders may pause a lane more often. |
 | A batch whose only result has overtaken it gets an empty `OutcomeBatch`. | Reading | Left. |
+
+## Release 0.4.0
+
+A model that wrote none of this release's code read `core/repair`, `core/log`, the barrier and its relays, shard splits, demotion,
+recovery epochs, shared and consistent lookups, notice delivery, the client's call pipeline, the gRPC relay, the HTTP server and the
+batching of Raft messages. It did not read the transport's relays, the memory limits or the Python SDK.
+
+### Bugs found
+
+| Bug | Evidence | Fix |
+| --- | --- | --- |
+| A recovery lost a split, but the new shard's files stayed. The next split took them as complete, and the parent deleted facts that were defined after the recovery. | `RecoveryTest` fails without the fix. | The files move to `orphaned/` if the parent reports that it has not split. `damaged/` would have prevented the founding of the group. |
+| A recovery epoch in an importing shard raised its last version, from which the import resumes. It skipped the parent's unacknowledged notices, even if the recovery had lost nothing. | Reading; `SplitExportTest` | The version rises when the import completes. |
+| A running node deleted its replica if the recovered layout lacked the move that brought it. | Reading; `ReplicaManagerTest` | The first layout after an epoch moves such files to `orphaned/`. |
+| A running node kept a shard that the recovered layout lacked, and would stop with an exception if it led that shard. | Reading; `ReplicaManagerTest` | It closes the replica and keeps the files. |
+| A malformed request on a relayed stream left the stream to the target open. gRPC reports the server's own close as `onComplete`, not `onCancel`. | `GrpcServerTest` fails without the fix. | The relayed call closes both sides. |
+| A node relayed health checks, which need no token. | `GrpcServerTest` fails without the fix. `Watch` is unimplemented, so such a call could not hold a stream open. | A node relays only calls that it has authorized. |
+| The snapshot readers allocated a dictionary of any stated size, and accepted a missing last entry as null. | Reading; the file's checksum covers both. | Both throw an exception. |
+
+A wrong guess: a relayed unary call seemed to buffer any number of requests. The test showed that grpc-java 1.85.1 cancels the call at
+the second one. The test stays, because the relay depends on that.
+
+### Still open
+
+Five nodes split two shards into four. The three voters then restarted with `--trust-disk` on copies from before the splits.
+The other two nodes kept running. The layout added shard 2 again, on other nodes than before, and half of the facts were unavailable.
+`--trust-disk` on the other two nodes did not help. `--force-members` on all five restored shard 2 with its facts, and shard 3 then waited
+in the same way. By reading, a shard that is added again only on nodes without its files starts without facts. To fix both, the parent
+would have to store its child's replicas.
+
+A shard that has imported part of its parent's dictionary keeps those words, even if a recovery makes the parent lose them. No test covers that.
+
+### Libraries
+
+| Library | What was checked |
+| --- | --- |
+| Netty 4.2.21, from its sources | A request that is cut off never yields its last content. `Content-Length` with `Transfer-Encoding` is refused. At most 128 requests are pipelined. |
+| grpc-java 1.85.1, from the bytecode of `ServerCallImpl` and by tests | The two behaviours above. The source jar was not available. |
+| Protocol Buffers 4.36.2, by a test only | `parseDelimitedFrom` returns null at the end of its input. The source jar was not available. |
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| The oracle and the checker: unchanged puts, withdrawals, consistent lookups, slow nodes | As strict or stricter. Each exception applies only to a new kind of event. |
+| `RepairTest` compares the commit's version | As strict. It now also requires the withdrawal. |
+| `WorkerTest` expects slots; `WriteTest`, `NoticeConsumerTest`, `RestoreTest`, `LeaderAnswerTest`, `MembershipTest` | As strict. They follow new fields or behaviour. |
+| The setup of `VoterChangeTest`, `LaggingEvidenceTest`, `ReplicationTest` and `RejoinSimulationTest` | The fault and the assertions remain. `VoterChangeTest` expects the demotion. |
+| `QueueLimitsTest` allows 1,000 writes of margin, not 100 | Looser by 0.1% of the history, because of probe writes. |
+| The simulation restarts an empty node with `--trust-disk` | Weaker liveness, by design: that wait prevents a return of dropped nodes. |
+| `PriorityTest`'s overtaking result, the barrier variants, the planner's lagging voter, and the unit tests of the old engine were deleted | Their mechanisms are gone. The promotion of a lease is still tested. |
+| `ShardCallsTest` was deleted | Strictness was lost. `ShardForwarderTest` checks the same resend schedule, but only as a function. |
+| `NodeHealthTest` no longer checks that a timeout shrinks again | Strictness was lost, and is not restored. |
+
+The files of snapshots and logs already had seeded fuzz tests. `ShardDecodingTest` and `RootDecodingTest` now also change bytes in the contents
+of snapshots and in root entries. They leave out the stated table sizes, which are allocated at once, and the root snapshot's header and write history.
+
+### Compatibility with 0.3.0
+
+Three nodes of 0.3.0 had 2,007 facts, with snapshots and logs. A client, a consumer and three workers ran on the 0.3.0 jars, among them
+both programs of its tutorial. All nodes were stopped and started on 0.4.0 under that load, once.
+
+| Check | Result |
+| --- | --- |
+| Writes | 425 acknowledged, none lost, no error; the longest gap was 4.9 s |
+| Lookups | 425,116 VALID, none wrong, and each version that was read had its notice |
+| A backup of 0.3.0 | Verified and restored with the same definitions. The old workers repaired its facts. |
+| A backup of 0.4.0 | 0.3.0 refuses it by its format version. |
+
+No row under "Not promised" hides a wrong result or a loss within the tolerated faults. The two rows that allow old data under default
+settings need more lost disks than a minority, or a single replica.
