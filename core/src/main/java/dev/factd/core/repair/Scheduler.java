@@ -61,7 +61,7 @@ final class Scheduler {
     int count = 0;
     for (Task task; count < STEP_SIZE && (task = selectTask()) != null; count++) {
       boolean hasWorker = task.function.getWorkerCount() > 0;
-      Offer offer = hasWorker ? workers.findOffer(task.function, now) : null;
+      Offer offer = hasWorker ? findOffer(task, now) : null;
       if (hasWorker && offer == null) {
         queue.skipGroup();
       } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
@@ -78,6 +78,17 @@ final class Scheduler {
     if (count == STEP_SIZE) {
       requestStep();
     }
+  }
+
+  private @Nullable Offer findOffer(Task task, long now) {
+    Offer offer = workers.findOffer(task.function, now);
+    Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
+    // A lookup should not wait for room, and a worker that fails at once is often the only one with room.
+    if (offer == null ? task.isAwaited : failed != null) {
+      Offer extra = workers.findExtraOffer(task.function, failed, now);
+      return extra != null ? extra : offer;
+    }
+    return offer;
   }
 
   private @Nullable Task selectTask() {

@@ -111,13 +111,7 @@ final class TaskStarter {
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
     } else {
       queue.recordStart(function.getMeanComputeNanos());
-      Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
-      leases.grant(
-          task,
-          record,
-          computation,
-          failed == null ? offer : workers.findAlternative(failed, offer, now),
-          now);
+      leases.grant(task, record, computation, offer, now);
     }
   }
 

@@ -144,14 +144,10 @@ public final class WorkerPool {
     return null;
   }
 
-  /**
-   * Returns the next usable offer after {@code failed}, so that retries visit every worker, or else
-   * {@code fallback}. It may exceed that worker's window, because a worker that fails at once is
-   * often the only one with room.
-   */
-  public Offer findAlternative(Offer failed, Offer fallback, long now) {
-    List<Offer> offers = fallback.function.offers;
-    int startIndex = offers.indexOf(failed) + 1;
+  /** Returns an offer for a lease that must not wait for room, and so may double a window. Retries visit every worker, because the search starts after {@code failed}. */
+  public @Nullable Offer findExtraOffer(FunctionState function, @Nullable Offer failed, long now) {
+    List<Offer> offers = function.offers;
+    int startIndex = failed == null ? term.random().nextInt(offers.size()) : offers.indexOf(failed) + 1;
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
@@ -160,7 +156,7 @@ public final class WorkerPool {
         return offer;
       }
     }
-    return fallback;
+    return null;
   }
 
   /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
