@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Makes tasks wait for their input facts. An input is <em>required</em> if a run has asked for it,
@@ -19,6 +20,9 @@ import java.util.Set;
 final class InputWaits {
   /** After this many waits the inputs keep going stale, and only a run shows which are needed. */
   private static final byte MAX_WAIT_COUNT = 3;
+
+/** A new worker reaches the nodes one by one, so a hint that is blocked is requested twice. */
+private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
@@ -68,8 +72,7 @@ final class InputWaits {
       }
     } else if (wait.areAllDelivered()) {
       tasks.enqueue(task, true);
-    } else {
-      skipMissingInputs(task);
+    } else if (task.waitCount == 1) { tasks.defer(task, BLOCKED_RECHECK_NANOS); } else { skipMissingInputs(task);
     }
   }
 

@@ -18,7 +18,7 @@ final class Task implements Repair {
     QUEUED,
     /** Waits for an input fact. */
     WAITING,
-    /** Waits for a short time, for this node's log or evidence table. */
+    /** Waits for a short time, for example for this node's log or evidence table. */
     DEFERRED,
     LEASED,
     BACKOFF,
@@ -29,7 +29,7 @@ final class Task implements Repair {
       return switch (this) {
         case QUEUED -> true;
         case LEASED -> next == QUEUED || next == BACKOFF || next == DONE;
-        case WAITING, DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
+        case WAITING -> next == QUEUED || next == DEFERRED || next == DONE; case DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
         case DONE -> false;
       };
     }

@@ -204,7 +204,7 @@ final class TaskStarter {
     // No barrier has followed these reads, so another leader's commit may be ahead of the table.
     // The commit would then claim a revision at which it was not current.
     if (computation.getNewestRevision() > term.evidence().getRevision()) {
-      tasks.defer(task);
+      tasks.defer(task, 0);
     } else if (commits.writeCommit(
             task, stored, computation, stored.getValue(), leases.takeCounter())
         == CommitWriter.COMMITTED) {

@@ -345,10 +345,10 @@ final class TaskTable implements InputPublisher.Repairs {
     dropStaleAttempt(task);
   }
 
-  /** Queues the task again at the next tick. */
-  void defer(Task task) {
+  /** Queues the task again at the first tick after {@code delayNanos}. */
+void defer(Task task, long delayNanos) {
     setState(task, Task.State.DEFERRED);
-    timers.addTimer(task, 0, () -> enqueue(task, true));
+    timers.addTimer(task, delayNanos, () -> enqueue(task, true));
   }
 
   /** A write of the fact has applied. */
