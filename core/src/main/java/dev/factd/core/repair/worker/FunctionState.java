@@ -15,6 +15,11 @@ public final class FunctionState {
   /** Even a function that returns at once costs its leader about this much. */
   private static final long MIN_COMPUTE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
+  private static final int AVERAGED_SAMPLE_COUNT = 16;
+
+  /** A new storm may be far slower than the last, so its first runs count as at least this long. */
+  private static final long MIN_UNCONFIRMED_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
   private final String name;
   private final long hash;
   final List<Offer> offers = new ArrayList<>();
@@ -24,6 +29,8 @@ public final class FunctionState {
   private long workerGroupId;
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
   private int sampleCount;
+// The samples since the function last had no stale fact.
+private long recentSampleCount;
   private int staleCount;
   private int failedCount;
 
@@ -74,19 +81,22 @@ public final class FunctionState {
     return meanComputeNanos;
   }
 
-  /** Whether any run has returned in this term. */
+  /** Returns the compute time by which the prefetch is sized. */
+long getPrefetchComputeNanos() { return Math.max(meanComputeNanos, recentSampleCount < AVERAGED_SAMPLE_COUNT ? MIN_UNCONFIRMED_NANOS : 0); }
+
+/** Whether any run has returned in this term. */
   public boolean hasReturned() {
     return sampleCount > 0;
   }
 
   public void recordComputeTime(long computeNanos) {
-    sampleCount = Math.min(sampleCount + 1, 16);
+    sampleCount = Math.min(sampleCount + 1, AVERAGED_SAMPLE_COUNT); recentSampleCount++;
     meanComputeNanos +=
         (Math.max(computeNanos, MIN_COMPUTE_NANOS) - meanComputeNanos) / sampleCount;
   }
 
   public void addStaleCount(int delta) {
-    staleCount += delta;
+    staleCount += delta; if (staleCount == 0) { recentSampleCount = 0; }
   }
 
   public void addFailedCount(int delta) {

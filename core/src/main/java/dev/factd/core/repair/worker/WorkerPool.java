@@ -174,7 +174,7 @@ public final class WorkerPool {
     if (!link.hasIdleSlots() && link.unsentLeases.getLeasesCount() >= link.leaseCount / 4) {
       candidates.addLast(link);
     }
-    return link.window.acquireSlots(offer.function.getMeanComputeNanos());
+    return link.window.acquireSlots(offer.function.getPrefetchComputeNanos());
   }
 
   /** {@code slots} is the result of {@link #addLease}. */
