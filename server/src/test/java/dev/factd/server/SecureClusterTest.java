@@ -80,6 +80,8 @@ final class SecureClusterTest {
                   "StreamLookups",
                   "Explain",
                   "ScanFacts",
+                  "ListFacts",
+                  "WaitForRepairs",
                   "ScanEvidence",
                   "GetTopology",
                   "GetNodeStatus"),

@@ -21,8 +21,8 @@ final class InputWaits {
   /** After this many waits the inputs keep going stale, and only a run shows which are needed. */
   private static final byte MAX_WAIT_COUNT = 3;
 
-/** A new worker reaches the nodes one by one, so a hint that is blocked is requested twice. */
-private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** A new worker reaches the nodes one by one, so a hint that is blocked is requested twice. */
+  private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
@@ -72,7 +72,10 @@ private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(
       }
     } else if (wait.areAllDelivered()) {
       tasks.enqueue(task, true);
-    } else if (task.waitCount == 1) { tasks.defer(task, BLOCKED_RECHECK_NANOS); } else { skipMissingInputs(task);
+    } else if (task.waitCount == 1) {
+      tasks.defer(task, BLOCKED_RECHECK_NANOS);
+    } else {
+      skipMissingInputs(task);
     }
   }
 

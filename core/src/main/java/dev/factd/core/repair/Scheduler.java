@@ -83,7 +83,8 @@ final class Scheduler {
   private @Nullable Offer findOffer(Task task, long now) {
     Offer offer = workers.findOffer(task.function, now);
     Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
-    // A lookup should not wait for room, and a worker that fails at once is often the only one with room.
+    // A lookup should not wait for room, and a worker that fails at once is often the only one with
+    // room.
     if (offer == null ? task.isAwaited : failed != null) {
       Offer extra = workers.findExtraOffer(task.function, failed, now);
       return extra != null ? extra : offer;

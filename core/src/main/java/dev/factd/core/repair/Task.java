@@ -29,7 +29,8 @@ final class Task implements Repair {
       return switch (this) {
         case QUEUED -> true;
         case LEASED -> next == QUEUED || next == BACKOFF || next == DONE;
-        case WAITING -> next == QUEUED || next == DEFERRED || next == DONE; case DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
+        case WAITING -> next == QUEUED || next == DEFERRED || next == DONE;
+        case DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
         case DONE -> false;
       };
     }

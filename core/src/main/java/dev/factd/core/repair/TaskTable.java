@@ -346,7 +346,7 @@ final class TaskTable implements InputPublisher.Repairs {
   }
 
   /** Queues the task again at the first tick after {@code delayNanos}. */
-void defer(Task task, long delayNanos) {
+  void defer(Task task, long delayNanos) {
     setState(task, Task.State.DEFERRED);
     timers.addTimer(task, delayNanos, () -> enqueue(task, true));
   }

@@ -29,8 +29,8 @@ public final class FunctionState {
   private long workerGroupId;
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
   private int sampleCount;
-// The samples since the function last had no stale fact.
-private long recentSampleCount;
+  // The samples since the function last had no stale fact.
+  private long recentSampleCount;
   private int staleCount;
   private int failedCount;
 
@@ -82,21 +82,28 @@ private long recentSampleCount;
   }
 
   /** Returns the compute time by which the prefetch is sized. */
-long getPrefetchComputeNanos() { return Math.max(meanComputeNanos, recentSampleCount < AVERAGED_SAMPLE_COUNT ? MIN_UNCONFIRMED_NANOS : 0); }
+  long getPrefetchComputeNanos() {
+    return Math.max(
+        meanComputeNanos, recentSampleCount < AVERAGED_SAMPLE_COUNT ? MIN_UNCONFIRMED_NANOS : 0);
+  }
 
-/** Whether any run has returned in this term. */
+  /** Whether any run has returned in this term. */
   public boolean hasReturned() {
     return sampleCount > 0;
   }
 
   public void recordComputeTime(long computeNanos) {
-    sampleCount = Math.min(sampleCount + 1, AVERAGED_SAMPLE_COUNT); recentSampleCount++;
+    sampleCount = Math.min(sampleCount + 1, AVERAGED_SAMPLE_COUNT);
+    recentSampleCount++;
     meanComputeNanos +=
         (Math.max(computeNanos, MIN_COMPUTE_NANOS) - meanComputeNanos) / sampleCount;
   }
 
   public void addStaleCount(int delta) {
-    staleCount += delta; if (staleCount == 0) { recentSampleCount = 0; }
+    staleCount += delta;
+    if (staleCount == 0) {
+      recentSampleCount = 0;
+    }
   }
 
   public void addFailedCount(int delta) {

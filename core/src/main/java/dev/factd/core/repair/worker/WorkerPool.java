@@ -144,10 +144,14 @@ public final class WorkerPool {
     return null;
   }
 
-  /** Returns an offer for a lease that must not wait for room, and so may double a window. Retries visit every worker, because the search starts after {@code failed}. */
+  /**
+   * Returns an offer for a lease that must not wait for room, and so may double a window. Retries
+   * visit every worker, because the search starts after {@code failed}.
+   */
   public @Nullable Offer findExtraOffer(FunctionState function, @Nullable Offer failed, long now) {
     List<Offer> offers = function.offers;
-    int startIndex = failed == null ? term.random().nextInt(offers.size()) : offers.indexOf(failed) + 1;
+    int startIndex =
+        failed == null ? term.random().nextInt(offers.size()) : offers.indexOf(failed) + 1;
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
