@@ -1,5 +1,7 @@
 # Scheduling
 
+This page describes the engine up to 0.3.0. [repair-engine.md](repair-engine.md) describes its replacement.
+
 ## Problem
 
 Repairs must run inputs first, serve waiting lookups first, and not queue a small change behind a storm.
