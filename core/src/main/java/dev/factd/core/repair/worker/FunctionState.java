@@ -99,7 +99,10 @@ public final class FunctionState {
         (Math.max(computeNanos, MIN_COMPUTE_NANOS) - meanComputeNanos) / sampleCount;
   }
 
-  public void addStaleCount(int delta) {
+  /** A worker that fails at once must not make the function look fast. */
+public void recordFailedRunTime(long computeNanos) { recordComputeTime(Math.max(computeNanos, hasReturned() ? meanComputeNanos : MIN_UNCONFIRMED_NANOS)); }
+
+public void addStaleCount(int delta) {
     staleCount += delta;
     if (staleCount == 0) {
       recentSampleCount = 0;
