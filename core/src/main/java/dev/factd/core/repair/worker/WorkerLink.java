@@ -25,12 +25,13 @@ public final class WorkerLink {
   boolean isAdmitted;
 
   int leaseCount;
-  private long leasedBytes;
+  // Consecutive for consecutive shards, from a start that differs between workers.
+private final int position; private long leasedBytes;
   private long resizedMessageNanos;
   private long suspendedNanos;
   private boolean isSuspended;
 
-  WorkerLink(WorkerSession session) {
+  WorkerLink(WorkerSession session, int shard) { this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);
     this.session = session;
   }
 
@@ -55,7 +56,7 @@ public final class WorkerLink {
         && !isSuspended
         && leasedBytes < MAX_LEASED_BYTES
         && leaseCount < session.getMaxLeaseCount()
-        && (slotCount == 0 || window.getUsage(slotCount, shardCount) < windowCount);
+        && (slotCount == 0 || window.getUsage(slotCount, shardCount, position) < windowCount);
   }
 
   /** Whether a further lease would probably start at once. */

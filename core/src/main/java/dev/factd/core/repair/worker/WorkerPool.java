@@ -69,7 +69,7 @@ public final class WorkerPool {
 
   /** The worker gets no lease before {@link #admitWorker}. */
   public void addWorker(WorkerSession session) {
-    WorkerLink link = new WorkerLink(session);
+    WorkerLink link = new WorkerLink(session, term.shard());
     links.put(session, link);
     for (int index = 0; index < session.hello.getFunctionsCount(); index++) {
       FunctionState function = getFunction(session.hello.getFunctions(index).getFunction());
