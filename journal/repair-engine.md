@@ -111,3 +111,7 @@ from 5 to 91 after ten seconds. Reporting the position through the root leader w
 - A run that was parked after its evidence had changed waited for an input that it no longer needed.
 - A parked run did not end the crash backoff, so a function's suspects got one run in 30 s.
 - One paused worker inflated the estimate of a chain, and a write was held for 2.8 s.
+- The instant failures of a broken worker lowered its function's mean compute time, and so raised its own prefetch. Of 12,000 facts,
+  3,609 were FAILED at once. With failures kept out of the mean, 538 were.
+- Every shard rounded its window up, so 2 s functions took all slots. Of 50,000 fast facts, 1,929 were still stale after 25 s. With integer
+  shares for long leases, all were VALID after 12.7 s; alone they take 2.1 s. Both figures are single runs on a busy machine.

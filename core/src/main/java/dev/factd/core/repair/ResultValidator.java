@@ -169,7 +169,8 @@ final class ResultValidator {
         recordSuccess(lease, now);
         return commitResult(lease, computation, result);
       }
-      case RESULT_KIND_FAIL -> { lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
+      case RESULT_KIND_FAIL -> {
+        lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
         String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
         leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }

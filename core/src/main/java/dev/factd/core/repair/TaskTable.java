@@ -40,6 +40,9 @@ final class TaskTable implements InputPublisher.Repairs {
   /** To the worker, for the barrier, for the log, and to the leader of an input. */
   private static final int ROUND_TRIPS_PER_REPAIR = 4;
 
+  /** A longer round trip is mostly queueing, which must not lengthen a hold. */
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   interface Listener {
     int getReadCount(long factHash);
 
@@ -151,7 +154,7 @@ final class TaskTable implements InputPublisher.Repairs {
     long meanNanos = task.function.hasReturned() ? task.function.getMeanComputeNanos() : 0;
     return Math.max(meanNanos, supersededNanos)
         + REPAIR_OVERHEAD_NANOS
-        + ROUND_TRIPS_PER_REPAIR * workers.getRoundTripNanos();
+        + ROUND_TRIPS_PER_REPAIR * Math.min(workers.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS);
   }
 
   /** Ends a task that has no lease. */

@@ -100,9 +100,12 @@ public final class FunctionState {
   }
 
   /** A worker that fails at once must not make the function look fast. */
-public void recordFailedRunTime(long computeNanos) { recordComputeTime(Math.max(computeNanos, hasReturned() ? meanComputeNanos : MIN_UNCONFIRMED_NANOS)); }
+  public void recordFailedRunTime(long computeNanos) {
+    recordComputeTime(
+        Math.max(computeNanos, hasReturned() ? meanComputeNanos : MIN_UNCONFIRMED_NANOS));
+  }
 
-public void addStaleCount(int delta) {
+  public void addStaleCount(int delta) {
     staleCount += delta;
     if (staleCount == 0) {
       recentSampleCount = 0;

@@ -17,11 +17,12 @@ final class LeaseWindow {
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_LEASES_PER_SLOT = 128;
 
-/** A lease that takes this much of a slot counts as a whole slot. */
-private static final double WHOLE_SLOT_THRESHOLD = 0.9;
+  /** A lease that takes this much of a slot counts as a whole slot. */
+  private static final double WHOLE_SLOT_THRESHOLD = 0.9;
 
   private long roundTripNanos;
-  private double usedSlots; private int wholeSlotCount;
+  private double usedSlots;
+  private int wholeSlotCount;
   // What the shard may use because the other shards leave it, if that exceeds its equal share.
   private double borrowedSlots;
 
@@ -40,18 +41,29 @@ private static final double WHOLE_SLOT_THRESHOLD = 0.9;
     double cycleNanos =
         computeNanos + MIN_PREFETCH_NANOS + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
     double slots = Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT);
-    if (slots >= WHOLE_SLOT_THRESHOLD) { slots = 1; wholeSlotCount++; } usedSlots += slots;
+    if (slots >= WHOLE_SLOT_THRESHOLD) {
+      slots = 1;
+      wholeSlotCount++;
+    }
+    usedSlots += slots;
     return slots;
   }
 
   void releaseSlots(double slots) {
-    usedSlots -= slots; wholeSlotCount -= (int) slots;
+    usedSlots -= slots;
+    wholeSlotCount -= (int) slots;
   }
 
-  /** Returns the used part of the window, which is full at 1. Long leases get an integer share of the slots, by the shard's {@code position}: rounding up in every shard would let them take the slots of the other shards. */
+  /**
+   * Returns the used part of the window, which is full at 1. Long leases get an integer share of
+   * the slots, by the shard's {@code position}: rounding up in every shard would let them take the
+   * slots of the other shards.
+   */
   double getUsage(int slotCount, int shardCount, long position) {
     long wholeShare = (position + 1) * slotCount / shardCount - position * slotCount / shardCount;
-    return Math.max(usedSlots / Math.clamp(borrowedSlots, (double) slotCount / shardCount, slotCount), wholeSlotCount / Math.max(Math.floor(borrowedSlots), (double) Math.max(1, wholeShare)));
+    return Math.max(
+        usedSlots / Math.clamp(borrowedSlots, (double) slotCount / shardCount, slotCount),
+        wholeSlotCount / Math.max(Math.floor(borrowedSlots), (double) Math.max(1, wholeShare)));
   }
 
   /**

@@ -26,12 +26,14 @@ public final class WorkerLink {
 
   int leaseCount;
   // Consecutive for consecutive shards, from a start that differs between workers.
-private final int position; private long leasedBytes;
+  private final int position;
+  private long leasedBytes;
   private long resizedMessageNanos;
   private long suspendedNanos;
   private boolean isSuspended;
 
-  WorkerLink(WorkerSession session, int shard) { this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);
+  WorkerLink(WorkerSession session, int shard) {
+    this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);
     this.session = session;
   }
 
