@@ -244,11 +244,8 @@ the second one. The test stays, because the relay depends on that.
 
 ### Still open
 
-Five nodes split two shards into four. The three voters then restarted with `--trust-disk` on copies from before the splits.
-The other two nodes kept running. The layout added shard 2 again, on other nodes than before, and half of the facts were unavailable.
-`--trust-disk` on the other two nodes did not help. `--force-members` on all five restored shard 2 with its facts, and shard 3 then waited
-in the same way. By reading, a shard that is added again only on nodes without its files starts without facts. To fix both, the parent
-would have to store its child's replicas.
+A recovery that lost a split in the root group made the moved facts unavailable. [Shard splits](shard-splits.md#a-split-that-a-recovery-loses)
+describes the fix and its limits.
 
 A shard that has imported part of its parent's dictionary keeps those words, even if a recovery makes the parent lose them. No test covers that.
 

@@ -44,6 +44,24 @@ Only the last option of each table was built. The others were rejected by reason
 - A child whose cursors were already at the last version never trimmed its outbox.
 - By reading: a node that had been started with `--force-members` would have forced the members of a shard that was created later.
 
+## A split that a recovery loses
+
+Five nodes split two shards into four. The three voters then restarted with `--trust-disk` on copies from before the splits. The layout
+added shard 2 again, on other nodes than before, and half of the facts were unavailable.
+
+| Finding the child's replicas | Assessment |
+| --- | --- |
+| The parent stores them | The list is out of date after the child's first move, and most of those nodes may have lost the files. |
+| **After an epoch, heartbeats list the stored shards that the layout lacks** | It finds the files on any node of the layout. The root leader must wait for every node's report. |
+
+If the parent reports the split, the root leader adds the child on exactly the nodes with files, and marks it as recovering. They may be
+a minority of its old voters, so they force their membership, as with `--force-members`. The mark is in the layout, so it survives a
+restart. Files that the root leader has not chosen move to `orphaned/`. After an epoch, a starting node cannot tell such files from a
+replica that has moved away, so it keeps both kinds for every shard that a split has created.
+
+Limits, by reading: a node that the recovered layout lacks reports nothing, and a shard without a complete copy starts with what the parent
+still has. The simulation has no recovery epochs, so only `RecoveryTest` and unit tests cover this path.
+
 ## Checks
 
 5,000 simulation seeds with splits pass. On real processes, a cluster grew from 3 nodes and 9 shards to 24 nodes and 72 shards on one machine, with 9 replicas and 3 preferred leaders on each, while the 0.3.0 SDK ran storms, scans, a worker and a

@@ -1,5 +1,7 @@
 package dev.factd.consensus;
 
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** Opens the replicas of one node. */
@@ -34,4 +36,13 @@ public interface ConsensusFactory {
    * Declares that a group was created during this run of the node, so no recovery flag concerns it.
    */
   default void markNewGroup(int groupId) {}
+
+  /** Returns the ids of the groups that have files on this node. It reads one directory. */
+  List<Integer> listStoredGroupIds();
+
+  /**
+   * Makes the next {@link #openGroup} of {@code groupId} drop all members but {@code survivorIds},
+   * and start a {@link RecoveryEpoch}. Every survivor must make the same call.
+   */
+  void forceMembersAtOpen(int groupId, Set<Integer> survivorIds);
 }

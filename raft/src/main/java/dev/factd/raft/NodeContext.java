@@ -26,11 +26,15 @@ record NodeContext(
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
   NodeContext withoutOverride() {
+    return withOverride(RecoveryOverride.NONE);
+  }
+
+  NodeContext withOverride(RecoveryOverride override) {
     return new NodeContext(
         nodeId,
         dataDirectory,
         transport,
-        settings.withOverride(RecoveryOverride.NONE),
+        settings.withOverride(override),
         snapshotThrottle,
         chunkPermits,
         earlySnapshotPermit,

@@ -7,6 +7,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.jraft.LibrarySetup;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
@@ -15,8 +16,13 @@ import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerListener;
 import dev.factd.transport.PeerTransport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +55,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
 
   // Guarded by this.
   private final Set<Integer> newGroupIds = new HashSet<>();
+  private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
 
@@ -107,9 +114,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     }
     // The operator's overrides concern the files at the start, not a replica that moves here later.
     boolean isNewReplica = previous != null || newGroupIds.contains(groupId);
+    NodeContext groupContext = isNewReplica ? context.withoutOverride() : context;
+    RecoveryOverride override = nextOverrides.remove(groupId);
     RaftGroup group =
         new RaftGroup(
-            isNewReplica ? context.withoutOverride() : context,
+            override == null ? groupContext : context.withOverride(override),
             new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
     groups.put(groupId, group);
     group.start(previous == null ? deletion : previous.stop(false));
@@ -142,6 +151,21 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   @Override
   public synchronized void markNewGroup(int groupId) {
     newGroupIds.add(groupId);
+  }
+
+  @Override
+  public List<Integer> listStoredGroupIds() {
+    try {
+      return GroupStorage.listGroupIds(context.dataDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
+    long clockMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    nextOverrides.put(groupId, new RecoveryOverride(false, survivorIds, clockMicros));
   }
 
   private void removeFiles(int groupId, boolean shouldKeepCopy) {

@@ -43,6 +43,7 @@ final class Heartbeats {
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
             .setMemoryShortage(member.findMemoryShortage())
+            .addAllUnlistedShards(member.replicas.getUnlistedShards())
             .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision());
     member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());

@@ -12,6 +12,7 @@ import dev.factd.core.placement.SplitPlanner;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Heartbeat;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -82,7 +83,11 @@ final class LayoutController {
     }
     ClusterObservation observation = observeCluster(layout, members);
     Optional<ClusterLayout> split =
-        SplitPlanner.planNextLayout(layout, observation, this::getSplitShardCount);
+        SplitPlanner.planNextLayout(
+            layout,
+            observation,
+            this::getSplitShardCount,
+            () -> findSurvivors(layout, observation));
     if (split.isPresent()) {
       proposeLayout(split.get());
     } else if (!observation.equals(plannedObservation)) {
@@ -135,6 +140,28 @@ final class LayoutController {
     return leadership == null ? 0 : leadership.getSplitShardCount();
   }
 
+  /** Returns the nodes whose files the next shard continues from, or empty if that is unknown. */
+  private Optional<List<Integer>> findSurvivors(
+      ClusterLayout layout, ClusterObservation observation) {
+    long epoch = root.getTable().getRecoveryEpoch();
+    int child = layout.getShardsCount();
+    int parent = Layouts.getShardMap(layout).getParent(child);
+    if (epoch > 0 && !observation.shardReports().containsKey(parent)) {
+      return Optional.empty();
+    }
+    if (epoch == 0 || getSplitShardCount(parent) <= child) {
+      return Optional.of(List.of());
+    }
+    Map<Integer, Boolean> hasFilesByNode = new HashMap<>();
+    for (int nodeId : Layouts.listNodeIds(layout)) {
+      Heartbeat heartbeat = directory.getHeartbeat(nodeId);
+      if (heartbeat.getIsServing() && heartbeat.getLayoutGeneration() >= epoch) {
+        hasFilesByNode.put(nodeId, heartbeat.getUnlistedShardsList().contains(child));
+      }
+    }
+    return SplitPlanner.chooseSurvivors(layout, observation, hasFilesByNode);
+  }
+
   private void proposeLayout(ClusterLayout layout) {
     proposedGeneration = layout.getGeneration();
     root.appendEntry(
@@ -150,7 +177,8 @@ final class LayoutController {
     Map<Integer, ClusterObservation.ShardReport> reports = new HashMap<>();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
-      if (leadership != null) {
+      // The planner moves no shard that has no report.
+      if (leadership != null && !Layouts.isRecovering(layout, shard)) {
         reports.put(
             shard,
             new ClusterObservation.ShardReport(

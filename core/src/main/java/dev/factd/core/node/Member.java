@@ -59,10 +59,10 @@ final class Member implements ShardHost, RootListener {
   final MemoryLimits memoryLimits;
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
+  final ReplicaManager replicas;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
-  private final ReplicaManager replicas;
   private final VoterStatus voterStatus;
   private volatile ClusterLayout layout;
   private volatile ShardMap shardMap;

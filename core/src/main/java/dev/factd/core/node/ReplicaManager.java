@@ -11,6 +11,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ final class ReplicaManager {
   private int knownShardCount;
   // Of the last update, or else of the layout with which the node started.
   private long knownGeneration;
+  private List<Integer> unlistedShards = List.of();
 
   /** Any thread may call {@code layoutSupplier}. */
   ReplicaManager(
@@ -57,21 +59,26 @@ final class ReplicaManager {
     ConsensusFactory consensus = environment.getConsensusFactory();
     // A recovered layout may lack the move that brought the newest copy of a shard here.
     boolean followsRecovery = host.getEvidence().getRecoveryEpoch() > knownGeneration;
+    boolean hasEpoch = host.getEvidence().getRecoveryEpoch() > 0;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Placement placement = layout.getShards(shard);
       ShardReplica replica = shards.getReplica(shard);
       int groupId = LeaderDirectory.getGroupId(shard);
       boolean isHost = Layouts.listHosts(placement).contains(nodeId);
       if (knownShardCount > 0 && shard >= knownShardCount) {
-        // Any files are from a split that a recovery has lost. If the parent has lost it too,
-        // they would replace the parent's newer facts.
-        if (!isHost || isParentUnsplit(layout, shard)) {
+        // Any files are from a split that a recovery has lost. Unless the root leader has chosen
+        // them, they could replace the parent's newer facts.
+        if (!isHost || !Layouts.isRecovering(layout, shard)) {
           consensus.quarantineGroup(groupId);
         }
         consensus.markNewGroup(groupId);
       }
       if (isHost) {
         if (replica == null) {
+          if (Layouts.isRecovering(layout, shard)) {
+            consensus.forceMembersAtOpen(
+                groupId, Set.copyOf(Layouts.getDesiredReplicas(placement)));
+          }
           openReplica(shard, placement);
         }
       } else if (followsRecovery) {
@@ -81,23 +88,32 @@ final class ReplicaManager {
         shards.setReplica(shard, null);
         replica.destroy();
       } else if (knownShardCount == 0) {
-        // The replica may have moved away while this node was down.
-        consensus.deleteGroup(groupId);
+        // The replica may have moved away while this node was down, or be from a lost split.
+        if (hasEpoch && shard >= Layouts.getShardMap(layout).foundingCount()) {
+          consensus.quarantineGroup(groupId);
+        } else {
+          consensus.deleteGroup(groupId);
+        }
       }
     }
     // A recovery has lost these splits. The layout repeats those that the parent has not lost.
     for (int shard = layout.getShardsCount(); shard < knownShardCount; shard++) {
       closeReplica(shard);
     }
+    if (hasEpoch) {
+      unlistedShards =
+          consensus.listStoredGroupIds().stream()
+              .map(LeaderDirectory::getShard)
+              .filter(shard -> shard >= layout.getShardsCount())
+              .toList();
+    }
     knownShardCount = layout.getShardsCount();
     knownGeneration = layout.getGeneration();
   }
 
-  /** Returns whether the leader of the parent of {@code child} reports that it has not split. */
-  private boolean isParentUnsplit(ClusterLayout layout, int child) {
-    int parent = Layouts.getShardMap(layout).getParent(child);
-    Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(parent));
-    return leadership != null && leadership.getSplitShardCount() <= child;
+  /** Returns the shards that have files on this node, and that the recovered layout lacks. */
+  List<Integer> getUnlistedShards() {
+    return unlistedShards;
   }
 
   private void closeReplica(int shard) {

@@ -61,6 +61,11 @@ public final class Layouts {
     return nodeIds;
   }
 
+  /** Returns whether {@code shard} is pending, and continues from the files of a lost split. */
+  public static boolean isRecovering(ClusterLayout layout, int shard) {
+    return layout.getIsPendingShardRecovering() && shard == layout.getShardsCount() - 1;
+  }
+
   public static boolean isMoving(Placement placement) {
     return placement.getTargetCount() > 0;
   }

@@ -3,8 +3,10 @@ package dev.factd.core.placement;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Adds one shard at a time until the layout has its target number, as a pure function. */
@@ -15,13 +17,18 @@ public final class SplitPlanner {
    * Returns the layout of the next generation, or empty if no split starts or ends now.
    *
    * @param reportedCounts returns a shard's {@code Leadership.split_shard_count}, or 0
+   * @param survivorSupplier returns the nodes that have the next shard's files from a split that a
+   *     recovery has lost: an empty list for a new shard, and no list while they are unknown
    */
   public static Optional<ClusterLayout> planNextLayout(
-      ClusterLayout layout, ClusterObservation observation, IntUnaryOperator reportedCounts) {
+      ClusterLayout layout,
+      ClusterObservation observation,
+      IntUnaryOperator reportedCounts,
+      Supplier<Optional<List<Integer>>> survivorSupplier) {
     int shardCount = layout.getShardsCount();
     if (layout.getHasPendingShard()) {
       return reportedCounts.applyAsInt(shardCount - 1) >= shardCount
-          ? Optional.of(startNextLayout(layout).setHasPendingShard(false).build())
+          ? Optional.of(completeSplit(layout))
           : Optional.empty();
     }
     // A shard is ahead of the layout only if an operator's recovery has lost root entries.
@@ -32,18 +39,65 @@ public final class SplitPlanner {
     if (targetCount <= shardCount) {
       return Optional.empty();
     }
+    Optional<List<Integer>> survivors = survivorSupplier.get();
+    if (survivors.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isRecovering = !survivors.get().isEmpty();
     List<Integer> replicas =
-        new ShardPlanner(layout, observation, new NodePool(layout, observation))
-            .chooseNewReplicas();
-    if (replicas.size() < layout.getReplicaCount()) {
+        isRecovering
+            ? survivors.get()
+            : new ShardPlanner(layout, observation, new NodePool(layout, observation))
+                .chooseNewReplicas();
+    if (!isRecovering && replicas.size() < layout.getReplicaCount()) {
       return Optional.empty();
     }
     return Optional.of(
         startNextLayout(layout)
             .setFoundingShardCount(Layouts.getShardMap(layout).foundingCount())
             .setHasPendingShard(true)
+            .setIsPendingShardRecovering(isRecovering)
             .addShards(Placement.newBuilder().addAllReplicas(replicas))
             .build());
+  }
+
+  /**
+   * Returns the nodes that have the files of a lost split, or empty while a report is missing. A
+   * dead node may have the only copy, so it is skipped only if another has one or it is leaving.
+   *
+   * @param hasFilesByNode has an entry for each node that has reported since the recovery epoch
+   */
+  public static Optional<List<Integer>> chooseSurvivors(
+      ClusterLayout layout, ClusterObservation observation, Map<Integer, Boolean> hasFilesByNode) {
+    List<Integer> nodeIds = Layouts.listNodeIds(layout);
+    List<Integer> survivors =
+        nodeIds.stream().filter(id -> hasFilesByNode.getOrDefault(id, false)).toList();
+    for (int nodeId : nodeIds) {
+      NodeHealth health = observation.getHealth(nodeId);
+      boolean maySkip =
+          layout.getLeavingNodesList().contains(nodeId)
+              ? health.isSilent()
+              : health == NodeHealth.DEAD && !survivors.isEmpty();
+      if (!hasFilesByNode.containsKey(nodeId) && !maySkip) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(survivors);
+  }
+
+  private static ClusterLayout completeSplit(ClusterLayout layout) {
+    ClusterLayout.Builder next =
+        startNextLayout(layout).setHasPendingShard(false).setIsPendingShardRecovering(false);
+    int child = layout.getShardsCount() - 1;
+    Placement placement = layout.getShards(child);
+    // A shard that was moving can have more survivors than replica_count.
+    if (Layouts.isRecovering(layout, child)
+        && !Layouts.isMoving(placement)
+        && placement.getReplicasCount() > layout.getReplicaCount()) {
+      List<Integer> target = placement.getReplicasList().subList(0, layout.getReplicaCount());
+      next.setShards(child, Layouts.setTarget(placement, target, next.getGeneration()));
+    }
+    return next.build();
   }
 
   private static ClusterLayout.Builder startNextLayout(ClusterLayout layout) {

@@ -85,6 +85,12 @@ public final class LeaderDirectory {
     return peer == null || !peer.isHealthy() ? -1 : loop.getNanoTime() - peer.healthySinceNanos;
   }
 
+  /** Returns the last heartbeat of {@code nodeId}, or the default instance if it is silent. */
+  public Heartbeat getHeartbeat(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? Heartbeat.getDefaultInstance() : peer.heartbeat;
+  }
+
   public int getLeadershipCount(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer == null ? 0 : peer.heartbeat.getLeadershipsCount();

@@ -34,6 +34,12 @@ class ReplicaManagerTest {
 
   @BeforeEach
   void openReplicas() {
+    manager = createManager(shards);
+    manager.updateReplicas();
+    calls.clear();
+  }
+
+  private ReplicaManager createManager(LocalShards localShards) {
     EventLoop loop =
         Reflection.newProxy(
             EventLoop.class,
@@ -56,16 +62,13 @@ class ReplicaManagerTest {
         createStub(
             Environment.class,
             Map.of("getShardLoop", loop, "getConsensusFactory", createRecordingFactory()));
-    manager =
-        new ReplicaManager(
-            host,
-            environment,
-            shards,
-            new LeaderDirectory(loop),
-            () -> layout,
-            new SplittableRandom(1));
-    manager.updateReplicas();
-    calls.clear();
+    return new ReplicaManager(
+        host,
+        environment,
+        localShards,
+        new LeaderDirectory(loop),
+        () -> layout,
+        new SplittableRandom(1));
   }
 
   @Test
@@ -86,6 +89,17 @@ class ReplicaManagerTest {
 
     assertThat(calls).containsExactly("close 2");
     assertThat(shards.getReplica(1)).isNull();
+    assertThat(manager.getUnlistedShards()).containsExactly(1);
+  }
+
+  @Test
+  void restartAfterAnEpochQuarantinesTheFilesOfASplitShard() {
+    TestEvidence.startEpoch(evidence, EPOCH);
+    layout = createLayout(EPOCH + 2, 1, 1).toBuilder().setFoundingShardCount(1).build();
+
+    createManager(new LocalShards()).updateReplicas();
+
+    assertThat(calls).containsExactly("deleteGroup 1", "quarantineGroup 2");
   }
 
   private void adoptLayout(ClusterLayout next) {
@@ -97,6 +111,9 @@ class ReplicaManagerTest {
     return Reflection.newProxy(
         ConsensusFactory.class,
         (_, factoryMethod, arguments) -> {
+          if (factoryMethod.getName().equals("listStoredGroupIds")) {
+            return List.of(0, 1, 2);
+          }
           calls.add(factoryMethod.getName() + " " + arguments[0]);
           return Reflection.newProxy(
               ConsensusGroup.class,

@@ -173,6 +173,39 @@ class LayoutPlannerTest {
     throw new AssertionError("planning does not end for " + first);
   }
 
+  @Test
+  void lostSplitWaitsForEveryNodeThatMayHaveTheOnlyCopy() {
+    ClusterLayout layout = createLayout(3, 1);
+    ClusterObservation unreachable = observe(layout, Map.of(2, NodeHealth.UNREACHABLE));
+    ClusterObservation dead = observe(layout, Map.of(2, NodeHealth.DEAD));
+    Map<Integer, Boolean> oneCopy = Map.of(0, false, 1, true);
+    Map<Integer, Boolean> noCopy = Map.of(0, false, 1, false);
+
+    assertThat(SplitPlanner.chooseSurvivors(layout, unreachable, oneCopy)).isEmpty();
+    assertThat(SplitPlanner.chooseSurvivors(layout, dead, oneCopy)).contains(List.of(1));
+    assertThat(SplitPlanner.chooseSurvivors(layout, dead, noCopy)).isEmpty();
+    ClusterLayout leaving = layout.toBuilder().addLeavingNodes(2).build();
+    assertThat(SplitPlanner.chooseSurvivors(leaving, unreachable, noCopy)).contains(List.of());
+  }
+
+  @Test
+  void recoveredShardStartsOnAllSurvivorsAndThenShrinksToTheReplicaCount() {
+    List<Integer> survivors = List.of(0, 1, 2, 3);
+    ClusterLayout pending = planLostSplit(createLayout(4, 1), survivors);
+    assertThat(Layouts.isRecovering(pending, 1)).isTrue();
+    assertThat(pending.getShards(1).getReplicasList()).isEqualTo(survivors);
+
+    ClusterLayout completed = planLostSplit(pending, survivors);
+    assertThat(Layouts.isRecovering(completed, 1)).isFalse();
+    assertThat(completed.getShards(1).getTargetList()).containsExactly(0, 1, 2);
+  }
+
+  private static ClusterLayout planLostSplit(ClusterLayout layout, List<Integer> survivors) {
+    return SplitPlanner.planNextLayout(
+            layout, observe(layout, Map.of()), _ -> 2, () -> Optional.of(survivors))
+        .orElseThrow();
+  }
+
   private static Optional<ClusterLayout> planStep(
       ClusterLayout layout, Map<Integer, NodeHealth> health) {
     return LayoutPlanner.planNextLayout(layout, observe(layout, health));

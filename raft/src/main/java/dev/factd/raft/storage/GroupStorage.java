@@ -111,6 +111,13 @@ public record GroupStorage(
     }
   }
 
+  /** Returns the ids of the groups in the {@code groups} subdirectory of {@code dataDirectory}. */
+  public static List<Integer> listGroupIds(Path dataDirectory) throws IOException {
+    return Disk.listFiles(dataDirectory.resolve("groups"), "\\d{1,9}").stream()
+        .map(path -> Integer.valueOf(path.toFile().getName()))
+        .toList();
+  }
+
   private static Path moveGroup(Path dataDirectory, int groupId, String parentName)
       throws IOException {
     Path directory = resolveGroup(dataDirectory, "groups", groupId);

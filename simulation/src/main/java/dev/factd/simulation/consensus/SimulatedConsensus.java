@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,6 +49,17 @@ public final class SimulatedConsensus {
   public ConsensusFactory createFactory(
       int nodeId, SimulatedProcess process, Consumer<Replica> openListener) {
     return new ConsensusFactory() {
+      @Override
+      public List<Integer> listStoredGroupIds() {
+        return List.copyOf(getDisk(nodeId).logs.keySet());
+      }
+
+      @Override
+      public void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
+        throw new UnsupportedOperationException(
+            "cannot force the members of group " + groupId + ": recovery epochs are not simulated");
+      }
+
       @Override
       public void quarantineGroup(int groupId) {
         deleteGroup(groupId);

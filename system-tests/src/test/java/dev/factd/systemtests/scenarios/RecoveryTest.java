@@ -43,7 +43,7 @@ class RecoveryTest {
       waitUntilStored(cluster, survivor);
       cluster.getProcesses().getNodes().forEach(LocalNode::kill);
 
-      restoreDirectoryExceptGroup(survivor, 1);
+      restoreDirectoryExceptGroups(survivor, 1);
       survivor.restart("--force-members=0");
       assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
       repairQuote(cluster, 1);
@@ -52,7 +52,7 @@ class RecoveryTest {
       assertThat(client.put("rate", encodeNumber(3)).getRevision()).isGreaterThan(lostRevision);
       long lostVersion = repairQuote(cluster, 3);
       client.put("rate", encodeNumber(1));
-      restoreDirectoryExceptGroup(survivor, 0);
+      restoreDirectoryExceptGroups(survivor, 0);
       survivor.restart("--trust-disk");
 
       long version = repairQuote(cluster, 1);
@@ -121,7 +121,7 @@ class RecoveryTest {
       LocalNode node = cluster.getProcesses().getNode(0);
       node.saveDataDirectory();
       splitFirstShard(client);
-      restoreDirectoryExceptGroup(node, 2);
+      restoreDirectoryExceptGroups(node, 2);
       node.restart("--trust-disk");
       List<String> keys = createKeys("quote/", 20);
       client.defineAll(createDefinitions(keys, "copy"));
@@ -132,6 +132,68 @@ class RecoveryTest {
           .allMatch(result -> result.getStatus() == FACT_STATUS_STALE);
       assertThat(node.getDataDirectory().resolve("orphaned/2")).isDirectory();
     }
+  }
+
+  /** The root voters return to copies from before two splits. Nodes 3 and 4 keep running. */
+  @ConcurrentTest
+  void lostSplitsContinueFromSurvivingReplicas() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 5, "--shards=2")) {
+      FactdClient client = cluster.getClient();
+      List<LocalNode> voters = cluster.getProcesses().getNodes().subList(0, 3);
+      List<String> keys = createKeys("quote/", 200);
+      client.defineAll(createDefinitions(keys, "copy"));
+      for (LocalNode voter : voters) {
+        voter.saveDataDirectory();
+      }
+      client.splitShards(4);
+      waitUntil("the splits have ended", () -> client.getTopology().getShardsCount() == 4);
+      voters.forEach(LocalNode::kill);
+
+      for (LocalNode voter : voters) {
+        voter.restoreDataDirectory();
+        voter.restart("--trust-disk");
+      }
+
+      waitForDefinitions(cluster, 4, keys);
+      cluster.waitUntilBalanced();
+      assertThat(client.getTopology().getShardsList())
+          .allMatch(shard -> shard.getReplicasCount() == 3);
+      cluster.assertNodesAreAlive();
+    }
+  }
+
+  @ConcurrentTest
+  void lostSplitContinuesOnASingleForcedMember() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      LocalNode survivor = cluster.getProcesses().getNode(0);
+      waitUntilStored(cluster, survivor);
+      survivor.saveDataDirectory();
+      splitFirstShard(client);
+      List<String> keys = createKeys("quote/", 20);
+      client.defineAll(createDefinitions(keys, "copy"));
+      waitUntilStored(cluster, survivor);
+      cluster.getProcesses().getNodes().forEach(LocalNode::kill);
+      restoreDirectoryExceptGroups(survivor, 1, 2);
+
+      survivor.restart("--force-members=0");
+
+      waitForDefinitions(cluster, 2, keys);
+      client.put("rate", encodeNumber(7));
+      try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
+        cluster.waitForValues(keys, 7);
+      }
+    }
+  }
+
+  private static void waitForDefinitions(TestCluster cluster, int shardCount, List<String> keys) {
+    FactdClient client = cluster.getPinnedClients().getFirst();
+    waitUntilAsserted(
+        () -> {
+          assertThat(client.getTopology().getShardsCount()).isEqualTo(shardCount);
+          assertThat(client.lookupAll(keys))
+              .allMatch(result -> result.getStatus() == FACT_STATUS_STALE);
+        });
   }
 
   private static void splitFirstShard(FactdClient client) {
@@ -151,13 +213,17 @@ class RecoveryTest {
     cluster.getProcesses().waitUntilReady(TIMEOUT);
   }
 
-  private void restoreDirectoryExceptGroup(LocalNode node, int groupId) throws IOException {
+  private void restoreDirectoryExceptGroups(LocalNode node, int... groupIds) throws IOException {
     node.kill();
-    Path groupDirectory = node.getDataDirectory().resolve("groups/" + groupId);
-    Path currentCopy = Files.move(groupDirectory, directory.resolve("current-group"));
+    Path groupsDirectory = node.getDataDirectory().resolve("groups");
+    Path currentCopy = Files.move(groupsDirectory, directory.resolve("current-groups"));
     node.restoreDataDirectory();
-    MoreFiles.deleteRecursively(Files.createDirectories(groupDirectory));
-    Files.move(currentCopy, groupDirectory);
+    for (int groupId : groupIds) {
+      Path groupDirectory = groupsDirectory.resolve(Integer.toString(groupId));
+      MoreFiles.deleteRecursively(Files.createDirectories(groupDirectory));
+      Files.move(currentCopy.resolve(Integer.toString(groupId)), groupDirectory);
+    }
+    MoreFiles.deleteRecursively(currentCopy);
   }
 
   private static void restartNodes(List<LocalNode> nodes) throws IOException {
