@@ -33,8 +33,8 @@ public final class Durations {
                   "'" + text + "' is not a duration with a unit, such as 250ms, 5s or 2m");
         };
     double exactMillis = Double.parseDouble(matcher.group(1)) * unitMillis;
-// A positive duration must not become 0, which has another meaning for many flags.
-long millis = Math.max(Math.round(exactMillis), exactMillis > 0 ? 1 : 0);
+    // A positive duration must not become 0, which has another meaning for many flags.
+    long millis = Math.max(Math.round(exactMillis), exactMillis > 0 ? 1 : 0);
     if (millis > Integer.MAX_VALUE) {
       throw errorFactory.apply("'" + text + "' exceeds the maximum of 596h");
     }
