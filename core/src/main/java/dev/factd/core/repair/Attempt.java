@@ -26,7 +26,7 @@ final class Attempt {
 
   @Nullable String failure;
 
-  /** The worker in which the function last threw. */
+  /** The worker that last failed the run or lost the lease. */
   @Nullable Offer failedOffer;
 
   /** Set while the task's cycle probes return. */

@@ -220,6 +220,7 @@ final class LeaseTable {
     remove(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
     attempt.count++;
+    attempt.failedOffer = lease.offer;
     if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {
       tasks.enqueue(task, true);
       return;

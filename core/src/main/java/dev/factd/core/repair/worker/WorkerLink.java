@@ -30,7 +30,7 @@ public final class WorkerLink {
   private long leasedBytes;
   private long resizedMessageNanos;
   private long suspendedNanos;
-  private boolean isSuspended;
+  boolean isSuspended;
 
   WorkerLink(WorkerSession session, int shard) {
     this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);

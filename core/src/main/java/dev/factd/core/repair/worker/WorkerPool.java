@@ -113,7 +113,12 @@ public final class WorkerPool {
     WorkerLink link = links.get(session);
     if (link != null) {
       link.refresh(now);
-      candidates.add(link);
+      if (link.isSuspended) {
+        // A silent worker loses its turn, or it would get every retry that follows a suspension.
+        candidates.remove(link);
+      } else {
+        candidates.add(link);
+      }
     }
   }
 
