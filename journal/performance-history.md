@@ -1,0 +1,155 @@
+# Performance history
+
+[Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version.
+
+## Release 0.4.0 against 0.3.0
+
+The releases ran alternately on one machine with 32 vCPUs, each with its own `factd bench`, so a difference includes changes to the
+benchmark. Release 0.3.0 is `2614c0b`. Every run converged with no violation. The causes of the regressions were not profiled in these runs.
+
+### Quiet host, three runs each
+
+Here 0.4.0 is `2b53f1f`, which precedes several fixes to lease scheduling. The host wait was 13 / 2 / 2 s for 0.3.0 and 5 / 2 / 12 s for 0.4.0.
+Peak rates are of `compare.json`, and the other rows of the first 67 s of `fulwood-small.json`. Times are in ms.
+
+| Measure | 0.3.0 | 0.4.0 | Change of the median |
+| --- | --- | --- | --- |
+| Peak commits/s | 493,648 / 506,974 / 528,818 | 389,885 / 399,311 / 382,092 | **23% lower** |
+| Commits per server CPU second | 29,130 / 30,593 / 31,702 | 22,464 / 22,959 / 21,762 | **27% lower** |
+| Peak evidence writes/s | 83,048 / 83,519 / 83,704 | 76,156 / 75,700 / 73,023 | **9% lower** |
+| Peak lookups/s, millions | 6.71 / 7.18 / 7.51 | 6.76 / 6.77 / 6.36 | 6% lower; the ranges overlap |
+| Lookups per server CPU second | 497,954 / 511,766 / 524,681 | 480,097 / 482,501 / 461,739 | **6% lower** |
+| Recovery, storm 1 | 3,318 / 3,315 / 3,300 | 3,363 / 3,358 / 3,372 | 1.5% longer |
+| Recovery, storm 2 | 3,303 / 3,293 / 3,281 | 3,342 / 3,300 / 3,381 | 1.5% longer |
+| Recovery, storm 3 | 3,287 / 3,280 / 3,278 | 3,302 / 3,280 / 3,314 | 0.7% longer |
+| Recovery, storm 4, during churn | 5,570 / 5,308 / 5,433 | 6,309 / 6,023 / 6,291 | **16% longer** |
+| Stale-hit p99, storm 1 | 121 / 137 / 100 | 178 / 144 / 190 | **47% longer** |
+| Stale-hit p99, storm 2 | 109 / 67 / 58 | 92 / 87 / 187 | Longer; the ranges overlap |
+| Stale-hit p99, storm 3 | 49 / 47 / 109 | 96 / 90 / 89 | Longer; the ranges overlap |
+| Stale-hit p99, storm 4 | 74 / 65 / 69 | 115 / 106 / 106 | **54% longer** |
+| Stale-hit p99, churn | 82 / 66 / 71 | 106 / 187 / 151 | **2.1 times as long** |
+| Churn: `max_stale_ms` | 8,848 / 8,668 / 8,748 | 11,928 / 17,821 / 11,909 | **36% longer**; now misses its target |
+| Churn: wasted compute | 1.3 / 1.1 / 1.2% | 2.3 / 2.3 / 2.3% | **1.1 points higher** |
+| Churn: VALID lookups of dependents | 49.7 / 50.0 / 49.9% | 54.1 / 52.5 / 52.9% | 3 points higher |
+| All lookups that are not VALID, storm 3 | 3.0 / 3.0 / 3.1% | 1.9 / 2.0 / 1.9% | 36% fewer |
+| Lookup p50, whole run | 2.0 / 1.9 / 1.9 | 1.3 / 1.3 / 1.3 | 31% shorter |
+| Lookup p99, whole run | 8.1 / 6.8 / 7.4 | 5.3 / 9.2 / 8.0 | The ranges overlap |
+| Lookup p99, storm 1 | 24.1 / 21.6 / 17.5 | 12.1 / 16.2 / 12.4 | 43% shorter |
+| Initial load, s | 10.5 / 9.9 / 9.8 | 11.2 / 11.2 / 11.3 | **13% longer** |
+| Server CPU time, s | 854 / 837 / 830 | 815 / 826 / 838 | The ranges overlap |
+
+### Contended host, one run each
+
+Here 0.4.0 is `046370c`, and the shapes have seed 7301. The host wait is large and differs between the releases, so these runs
+establish neither a gain nor a regression. For 0.3.0 and 0.4.0 it was 262 and 545 s over `deep`, `mesh` and `wide-pool`, and 485 and 560 s over
+`feed` and `stream`. It was 316 s over `dynamic` and `burst` for 0.3.0, and 129 s over `dynamic` for 0.4.0. Semicolons separate storms, and times are in ms.
+
+| Workload | Release | Recovery | Stale-hit p99 | Lookup p99 | Server CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| `deep` | 0.3.0 | 487; 443; 2,563; 3,313 | 1,347 | 50 | 486 |
+| | 0.4.0 | 432; 371; 3,791; 2,554 | 2,759 | 91 | 444 |
+| `mesh` | 0.3.0 | 1,661; 1,206; 1,076 | 506 | 91 | 552 |
+| | 0.4.0 | 1,431; 1,123; 1,434 | 657 | 207 | 557 |
+| `feed` | 0.3.0 | 13,543 | 925 | 214 | 413 |
+| | 0.4.0 | 3,004 | 863 | 458 | 423 |
+| `stream` | 0.3.0 | 3,483; 1,704; 77; 1,365 | 1,295 | 616 | 425 |
+| | 0.4.0 | 3,763; 4,919; 263; 2,630 | 1,202 | 319 | 469 |
+| `dynamic` | 0.3.0 | 2,887; 3,299 (floor 2,237); 1,624 | 350 | 108 | 412 |
+| | 0.4.0 | 1,574; 4,204 (floor 3,312); 1,499 | 292 | 56 | 405 |
+| `wide-pool` | 0.3.0 | 1,736; 1,925; 1,233 | 165-370 | 17-111 | 388 |
+| | 0.4.0 | 2,710; 2,346; 2,247 | 465-543 | 167-282 | 463 |
+| `burst` | 0.3.0 | 2,242; 1,911; 2,032 | 23,101 | 21,152, with 23% refused | 568 |
+| | 0.4.0 | Not run | | | |
+
+## Earlier figures
+
+These figures were published with release 0.3.0, with the targets of that release. They are of `7d8f309` unless a section names another commit.
+The node faults, worker faults, `smoke` and the further workloads were not measured again.
+
+### Storms, churn and faults
+
+```sh
+bin/factd bench --workload workloads/smoke.json --report report.json
+bin/factd bench --workload workloads/fulwood-small.json --report report.json
+bin/factd bench --workload workloads/wide-pool.json --duration 19 --report report.json
+```
+
+A run is these commands and that of the next section, about 9,000 vCPU seconds. **The host wait was 329 / 2,113 / 9 s**, so only run 3
+had a quiet host. The last two files have 2.5 million facts and 60,000 lookups/s, and a storm makes 300,000 facts stale. PostgreSQL ran none.
+
+| Workload | `violation_count` | `converged` | Achieved over scheduled lookup rate | First storm: recovery over floor |
+| --- | --- | --- | --- | --- |
+| `smoke` | 0 / 0 / 0 | In all runs | 1.000 / 1.000 / 1.000 | 1.36 / 1.26 / 1.23 (floor 365 ms) |
+| `fulwood-small` | 0 / 0 / 0 | In all runs | 1.000 / 1.000 / 1.000 | 1.16 / 1.17 / 1.17 (floor 2,854 ms) |
+
+Rows that name no workload are of `fulwood-small`, whose later storms are those at 20 s and 30 s. Times are in ms.
+
+| Measure | factd | Target | Result | Roofline |
+| --- | --- | --- | --- | --- |
+| Storm recovery | First 3,315 / 3,327 / 3,333; later 3,277-3,340 (1.14-1.17x floor) | 1.2x floor | Met | 3,200 (1.12x) |
+| Stale-hit p99 in a storm | First 131 / 112 / 166; at 20 s 154 / 56 / 77; at 30 s 56 / 46 / 52 | 100 | **Missed** in every first storm and 1 of 6 later ones | 12-49 |
+| Stale-hit p99 in churn | 83 / 820 / 83 | 100 | **Missed** in run 2 | 12-49 |
+| Storm recovery, `wide-pool` (floor 178) | First 1,377 / 2,372 / 1,506; later 929-966 / 1,979-2,250 / 930-1,089 | 600 | **Missed** | 200 |
+| Acknowledgement of a storm's write, slowest of 7 | 10.4 / 82 / 8.8 | 10 | **Missed** in 1 / 4 / 0 storms | 1.1-1.4 |
+| The same, `wide-pool`, slowest of 3 | 5.7 / 22 / 5.1 | 10 | **Missed** in run 2 | 1.1-1.4 |
+| Lookup p99 in a storm | First 18 / 24 / 22; later 3.7-24 | 2 | **Missed** | 0.17 |
+| Lookup p99.9 in a storm | First 32 / 36 / 41; later 5.9-37 | 10 | **Missed** in every first storm and 3 of 6 later ones | 0.17 |
+| Leader killed in a storm: gap in VALID lookups | 21 / 110 / 27 | 50 | **Missed** in run 2 | 0.17 after the hedge delay |
+| Leader killed: gap in writes | 177 / 400 / 228 | 450 | Met | 2.1-2.6 after detection |
+| Leader killed: gap in commits | 282 / 831 / 279 | 450 | **Missed** in run 2 | 2.1-2.6 after detection |
+| Spurious elections under full load | `election_count` is 0 in all 9 reports of `wide-pool` and `bench/compare`, and 7 with the leader killed | None | Met | |
+| Storm with the leader killed | 3,332 / 6,573 / 3,339 (1.17 / 2.30 / 1.17x) | 1.7x floor | **Missed** in run 2 | 3,200 |
+| Storm with 10% of workers paused | 3,530 / 7,574 / 3,529 (1.24 / 2.65 / 1.24x) | 1.7x floor | **Missed** in run 2 | 3,400 |
+| Storm with 10% of workers killed | 4,650 / 6,054 / 3,593 (1.63 / 2.12 / 1.26x) | 1.7x floor | **Missed** in run 2 | 3,400 |
+| Churn at 50/s: `ack_p99_ms` | 1,003 / 1,075 / 999 | 1,100 | Met | 1.1-1.4 without coalescing |
+| Churn: `max_stale_ms` | 8,746 / 19,990 / 8,851 | 10,000 | **Missed** in run 2 | 3,200, or 6,100 beside a storm |
+| Churn: wasted compute | 1.0 / 2.5 / 1.1% | 10% | Met | 0 |
+| Unrelated storm during churn | 5,414 / 8,067 / 5,357 (1.90 / 2.82 / 1.88x) | 2.5x floor | **Missed** in run 2 | 3,200 |
+
+- The stale-hit p99 is 197 / 558 / 205 ms with the leader killed, 47 / 610 / 47 ms with workers paused, and 292 / 346 / 93 ms with workers killed.
+- `wide-pool` has 6,400 slots instead of 400. In its storms, the lookup p99 is 21-40 / 87-168 / 19-64 ms and the stale-hit p99 133-211 / 313-497 / 106-331 ms.
+- The initial load takes 10.2 / 10.4 / 11.0 s. A 140 s run of `fulwood-small` costs the three nodes 1,261-1,372 CPU seconds, 13.8 GB of
+  peak resident memory and 2.6-3.1 GB of disk. [Security](../docs/security.md#cost) has the cost of TLS and tokens.
+
+### Node faults in quick succession
+
+```sh
+bin/factd bench --workload workloads/node-faults.json --report report.json
+```
+
+The graph has 25,000 facts, with 60,000 lookups/s. Storms start at 3, 7 and 11 s, each followed after 0.1 s by a fault of 2 s. Every node
+leads some shards, and nodes 2 and 1 may lead the root group by then. The host waits are those of the previous section, and gaps are in ms.
+
+| Fault | VALID lookups (target 50) | Writes | Commits | Target for both | Result |
+| --- | --- | --- | --- | --- | --- |
+| Leader paused | 36 / 39 / 20 | 1,020 / 886 / 1,030 | 1,089 / 1,180 / 1,080 | 1,500 | Met |
+| Node 2 paused | 17 / 21 / 39 | 32 / 36 / 1,084 | 1,064 / 1,112 / 1,101 | 1,500 | Met |
+| Node 1 killed | 10 / 14 / 15 | 833 / 353 / 129 | 124 / 150 / 131 | 450 | Lookups and commits met; writes **missed** in run 1 |
+
+- A gap ends with any VALID answer, so single lookups wait longer: in the storms with a pause, the lookup p99 is 195-414 ms and the p99.9 948-990 ms.
+- This workload has more writes than its 32 slots can follow, so its storms overlap and take 3.6-10.8 s, with a floor of 0.36 s.
+- The killed node is ready 1.9-2.1 s after its restart.
+- Killing the client's node in the first storm of `fulwood-small.json`, before the JVMs are warm, gave a gap of 86 ms in both of two runs of an
+  earlier commit. It was not measured again.
+
+[Failover](failover.md) explains the gaps.
+
+### Further workloads
+
+```sh
+bin/factd bench --workload workloads/wide-fan-in.json --duration 32 --report report.json
+bin/factd bench --workload workloads/dynamic-routing.json --duration 5 --report report.json
+bin/factd bench --workload workloads/deep-chain.json --duration 26 --report report.json
+```
+
+These [other graph shapes](../docs/benchmark.md#further-workloads) were measured separately, **not on `7d8f309`**.
+[Dynamic graphs](dynamic-graphs.md) has the details. Times are in ms.
+
+| Workload, code and host wait | Storm | Recovery | Floor | Stale-hit p99 |
+| --- | --- | --- | --- | --- |
+| `wide-fan-in`; `4ad8941` plus `4c930d6` and `8bd0fde`; at most 13 / 4 / 5 s | Market | 4,943 / 5,204 / 5,345 | 4,561 | 4,801 / 5,009 / 5,014 (`wait_ms` is 5,000) |
+| | Mandates | 2,600 / 2,613 / 2,603 | 785, or 1,753 with background writes | 1,801 / 1,815 / 1,805 |
+| | Market, node paused | 5,200 / 4,919 / 5,205 | 4,560 | 4,555 / 4,272 / 4,559 |
+| `dynamic-routing`; about `5d455a3` plus `ff6ca94`; at most 24 / 34 / 15 s | First | 653 / 849 / 849 | 393 | 255 / 390 / 343 |
+| `deep-chain`; release 0.2.0, one run | First | 638 | 287 | 436 |
+| | Second | 958 | 858 | 400 |
