@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.bench.calls.Floors.Work;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
@@ -86,6 +87,9 @@ final class RepairCalls implements AutoCloseable {
     String one = "1 dependent";
     Work scan = Work.ofRead(dependentCount, 0);
     Work fullRead = Work.ofRead(dependentCount, RECORD_BYTES);
+    List<String> basket = Dataset.listKeys(RATE_KEY + "/", Math.min(100, dependentCount));
+    String basketSize = basket.size() + " keys";
+    Work basketRead = Work.ofRead(basket.size(), RECORD_BYTES);
     ListFactsRequest failedRequest =
         ListFactsRequest.newBuilder().addStatuses(FactStatus.FACT_STATUS_FAILED).build();
     return List.of(
@@ -139,6 +143,17 @@ final class RepairCalls implements AutoCloseable {
             "",
             READ.add(WRITE),
             _ -> client.deployFunctionVersion(FUNCTION, 1)),
+        new Call(
+            "lookupConsistent",
+            basketSize,
+            basketRead,
+            _ ->
+                SdkCalls.requireCount(
+                    client
+                        .lookupConsistent(basket, LookupOptions.waitFor(TIMEOUT))
+                        .getResultsList()
+                        .iterator(),
+                    basket.size())),
         new Call("GET /metrics", "", Work.ofRequest(), _ -> fetchText("/metrics")),
         createNoticeCall());
   }
