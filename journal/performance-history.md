@@ -153,3 +153,16 @@ These [other graph shapes](../docs/benchmark.md#further-workloads) were measured
 | `dynamic-routing`; about `5d455a3` plus `ff6ca94`; at most 24 / 34 / 15 s | First | 653 / 849 / 849 | 393 | 255 / 390 / 343 |
 | `deep-chain`; release 0.2.0, one run | First | 638 | 287 | 436 |
 | | Second | 958 | 858 | 400 |
+
+## The first three storms, on the released code
+
+The later scheduling fixes did not restore the stale-hit wait of `fulwood-small`. Three alternating runs of 34 s, each with a host wait
+below 4 s. Times are in ms.
+
+| Measure | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Recovery over the floor, nine storms | 1.14-1.17 | 1.15-1.19 |
+| Stale-hit p99, first storm | 159 / 135 / 112 | 193 / 180 / 201 |
+| Stale-hit p99, later storms | 48-119 | 82-122 |
+| Lookup p99, first storm | 26 / 20 / 18 | 16 / 11 / 18 |
+| Lookup p99, later storms | 3.7-10.4 | 2.9-9.4 |
