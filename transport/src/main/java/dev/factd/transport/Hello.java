@@ -17,7 +17,7 @@ record Hello(
     Lane lane,
     String advertisedAddress) {
   /** Covers the framing and the messages of all channels. */
-  static final int WIRE_FORMAT_VERSION = 2;
+  static final int WIRE_FORMAT_VERSION = 3;
 
   static final int MAX_BYTES = 1024;
   private static final int MAGIC = 0x66616374;

@@ -99,7 +99,10 @@ final class EvidenceFeed {
     try {
       link =
           new Link(
-              receivedRevision, entry, RootEntry.parseFrom(entry.getPayload()), loop.getNanoTime());
+              receivedRevision,
+              entry,
+              RootEntries.decodeEntry(entry.getPayload()),
+              loop.getNanoTime());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
     }

@@ -64,7 +64,7 @@ final class RootLeader {
   }
 
   void appendEntry(RootEntry next) {
-    byte[] payload = next.toByteArray();
+    byte[] payload = RootEntries.encodeEntry(next);
     entriesInFlight++;
     bytesInFlight += payload.length;
     group.append(term, payload);

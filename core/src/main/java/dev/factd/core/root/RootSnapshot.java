@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootSnapshotHeader;
@@ -79,7 +80,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
 
   static Contents read(InputStream stream) throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    RootSnapshotHeader header = RootSnapshotHeader.parseDelimitedFrom(input);
+    RootSnapshotHeader header =
+        new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
     WriteHistory history = WriteHistory.readFrom(input);
     EvidenceRows rows = new EvidenceRows(input.readInt(), input.readInt(), input.readInt());
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {

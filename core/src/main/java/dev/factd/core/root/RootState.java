@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies stable root entries, identically on every node. Runs on the node loop. */
 final class RootState {
   /** See {@code RootEntry.format_version}. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** The effects of one entry. {@code responses} is parallel to its writes. */
   record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
@@ -50,7 +50,9 @@ final class RootState {
   private final BitSet overwrittenIndexes = new BitSet();
   // The keys that a conditional write of the entry has changed. They cannot keep their versions.
   private final LongOpenHashSet conditionalHashes = new LongOpenHashSet();
+  private OverwriteDetector overwriteDetector = new OverwriteDetector();
   private boolean isFormatOne;
+  private boolean isBeforeFormatThree;
 
   RootState(EvidenceTable table) {
     this.table = table;
@@ -63,11 +65,14 @@ final class RootState {
 
   Applied applyEntry(long revision, RootEntry entry) {
     isFormatOne = entry.getFormatVersion() == 0;
+    isBeforeFormatThree = entry.getFormatVersion() < 3;
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
       responses.add(response != null ? response : applyWrite(revision, write, responses.size()));
     }
+    overwrittenIndexes.or(overwriteDetector.findOverwrittenIndexes());
+    overwriteDetector = new OverwriteDetector();
     for (int index : overwrittenIndexes.stream().toArray()) {
       responses.set(
           index,
@@ -128,7 +133,9 @@ final class RootState {
         RootRecord next = applyChange(revision, request.getChanges(index), hash);
         StagedRow replaced =
             next == null ? null : stagedRows.put(hash, new StagedRow(next, writeIndex));
-        if (replaced != null && replaced.writeIndex() != writeIndex) {
+        if (!isBeforeFormatThree) {
+          overwriteDetector.addChange(writeIndex, hash, request.getChanges(index));
+        } else if (replaced != null && replaced.writeIndex() != writeIndex) {
           overwrittenIndexes.set(replaced.writeIndex());
         }
       }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
@@ -56,6 +59,37 @@ class RootLeaderTest {
 
     assertThat(uncommittedPayloads.stream().anyMatch(RootLeader::isReservedIndex)).isTrue();
     assertThat(commitEntries()).isEqualTo(5);
+  }
+
+  @Test
+  void writeThatNoReplicaCouldDecodeIsNotAppended() throws IOException {
+    leader.submitWrite(createNestedWrite(200));
+    leader.submitWrite(createWrite(2, "fee"));
+
+    assertThat(commitEntries()).isEqualTo(1);
+  }
+
+  @Test
+  void entryOfFormatTwoWithADeeplyNestedUnknownFieldApplies() {
+    RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(2).setStableRevision(7);
+    entry.addWritesBuilder().setRequest(createNestedWrite(100));
+    RootState state = new RootState(new EvidenceTable());
+    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), state::applyEntry);
+
+    feed.receiveEntry(
+        FeedEntry.newBuilder().setRevision(7).setPayload(entry.build().toByteString()).build());
+    feed.applyStableEntries();
+
+    assertThat(state.table.getVersion(KeyHash.of(KeyHash.EVIDENCE, "rate"))).isEqualTo(7);
+  }
+
+  private WriteRequest createNestedWrite(int depth) {
+    UnknownFieldSet fields = UnknownFieldSet.getDefaultInstance();
+    for (int level = 0; level < depth; level++) {
+      UnknownFieldSet.Field group = UnknownFieldSet.Field.newBuilder().addGroup(fields).build();
+      fields = UnknownFieldSet.newBuilder().addField(15, group).build();
+    }
+    return createWrite(1, "rate").toBuilder().setUnknownFields(fields).build();
   }
 
   /** Returns the number of writes. */

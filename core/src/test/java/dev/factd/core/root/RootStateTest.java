@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
@@ -21,8 +22,12 @@ import dev.factd.protocol.WriteResponse;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RootStateTest {
   @Test
@@ -232,6 +237,75 @@ class RootStateTest {
         8, createEntry(createPut(2, 1, "rate")).toBuilder().clearFormatVersion().build());
 
     assertThat(getRateVersion(state)).isEqualTo(8);
+  }
+
+  @Test
+  void overwrittenDeleteOfAnAbsentRecordSatisfiesNoCondition() {
+    RootState state = new RootState(new EvidenceTable());
+    WriteRequest putAndDelete =
+        createPut(1, 1, "fee").toBuilder()
+            .addChanges(Change.newBuilder().setDeleteEvidence("rate"))
+            .build();
+    WriteResponse response =
+        state.applyEntry(7, createEntry(putAndDelete, createPut(2, 1, "rate"))).responses().get(0);
+
+    RootState.Applied applied =
+        state.applyEntry(8, createEntry(createConditionalPut(3, response.getVersion())));
+
+    assertThat(response.getIsOverwritten()).isTrue();
+    assertThat(applied.responses().getFirst().getOutcome())
+        .isEqualTo(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED);
+  }
+
+  /** The last column has the flags of format 2, which a replay must reproduce. */
+  @ParameterizedTest
+  @CsvSource({
+    "delete put, true false, false false",
+    "delete delete put, true true false, false false false",
+    "put delete delete, true false false, true false false",
+    "delete_fact invalidate, false false, true false",
+    "redefine invalidate, false false, true false",
+    "invalidate redefine, false false, true false",
+    "redefine invalidate delete_fact, true false false, true true false",
+    "delete_fact delete_fact, false false, true false",
+    "version1 version2, true false, false false",
+    "version2 version2 version1, true true false, true false false",
+    "policy no_policy, true false, false false"
+  })
+  void overwrittenFlagFollowsTheFinalRow(String changes, String flags, String formatTwoFlags) {
+    List<WriteRequest> writes = new ArrayList<>();
+    for (String name : Splitter.on(' ').split(changes)) {
+      writes.add(createWrite(1 + writes.size(), 1, createChange(name)));
+    }
+    RootEntry entry = createEntry(writes.toArray(WriteRequest[]::new));
+
+    assertThat(formatOverwrittenFlags(entry)).isEqualTo(flags);
+    assertThat(formatOverwrittenFlags(entry.toBuilder().setFormatVersion(2).build()))
+        .isEqualTo(formatTwoFlags);
+  }
+
+  private static String formatOverwrittenFlags(RootEntry entry) {
+    return new RootState(new EvidenceTable())
+        .applyEntry(7, entry).responses().stream()
+            .map(response -> String.valueOf(response.getIsOverwritten()))
+            .collect(Collectors.joining(" "));
+  }
+
+  private static Change.Builder createChange(String name) {
+    Change.Builder change = Change.newBuilder();
+    FunctionVersion.Builder version = FunctionVersion.newBuilder().setFunction("key");
+    return switch (name) {
+      case "put" -> change.setPut(Put.newBuilder().setKey("key"));
+      case "delete" -> change.setDeleteEvidence("key");
+      case "delete_fact" -> change.setDeleteFact("key");
+      case "invalidate" -> change.setInvalidateFact("key");
+      case "redefine" -> change.setRedefineFact(Definition.newBuilder().setKey("key"));
+      case "version1" -> change.setSetFunctionVersion(version.setVersion(1));
+      case "version2" -> change.setSetFunctionVersion(version.setVersion(2));
+      case "policy" -> change.setSetHoldPolicy(HoldPolicy.newBuilder().setMaxHoldMs(0));
+      case "no_policy" -> change.setSetHoldPolicy(HoldPolicy.getDefaultInstance());
+      default -> throw new IllegalArgumentException("unknown change " + name);
+    };
   }
 
   /** The record {@code rate} has the value v1 and version 7. */

@@ -1,6 +1,8 @@
 package dev.factd.server.grpc;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import dev.factd.core.api.MessageDecoder;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -13,13 +15,14 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Refuses a request that does not parse with INVALID_ARGUMENT. By itself gRPC logs a stack trace
- * and answers UNKNOWN, which in this API means that a change may have been applied.
+ * Discards the unknown fields of requests, and refuses a request that does not parse with
+ * INVALID_ARGUMENT. By itself gRPC logs a stack trace and answers UNKNOWN, which in this API means
+ * that a change may have been applied.
  */
 final class MalformedRequestInterceptor implements ServerInterceptor {
   /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
@@ -47,6 +50,9 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
   private static <Q, R> ServerMethodDefinition<Object, R> wrapMethod(
       ServerMethodDefinition<Q, R> definition) {
     MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
+    var original = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    Message prototype = (Message) Objects.requireNonNull(original.getMessagePrototype());
+    MessageDecoder<?> decoder = new MessageDecoder<>(prototype.getParserForType());
     MethodDescriptor.Marshaller<Object> marshaller =
         new MethodDescriptor.Marshaller<>() {
           @Override
@@ -57,12 +63,9 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
           @Override
           public Object parse(InputStream stream) {
             try {
-              return method.parseRequest(stream);
-            } catch (StatusRuntimeException e) {
-              if (e.getCause() instanceof InvalidProtocolBufferException cause) {
-                return cause;
-              }
-              throw e;
+              return decoder.decodeRequest(stream);
+            } catch (InvalidProtocolBufferException e) {
+              return e;
             }
           }
         };

@@ -1,5 +1,7 @@
 package dev.factd.server.runtime;
 
+import com.google.protobuf.CodedInputStream;
+import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.raft.storage.DurableFiles;
 import java.io.IOException;
@@ -72,7 +74,8 @@ public final class LayoutFile {
       LOG.warn("Ignoring {}, whose checksum is wrong. Another node supplies the layout", file);
       return ClusterLayout.getDefaultInstance();
     }
-    return ClusterLayout.parseFrom(payload);
+    return new MessageDecoder<>(ClusterLayout.parser())
+        .decodeStored(CodedInputStream.newInstance(payload));
   }
 
   private static byte[] appendChecksum(byte[] payload) {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DataDirectoryTest {
   @TempDir Path directory;
@@ -45,15 +47,17 @@ final class DataDirectoryTest {
         .hasMessageContaining("has format-version 99");
   }
 
-  @Test
-  void raisesAnOlderFormatVersionSoThatOlderReleasesRefuseTheDirectory() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void raisesAnOlderFormatVersionSoThatOlderReleasesRefuseTheDirectory(int version)
+      throws IOException {
     Path file = directory.resolve("node.properties");
-    Files.writeString(file, "format-version=1\ncluster-id=prices\nnode-id=1\n");
+    Files.writeString(file, "format-version=" + version + "\ncluster-id=prices\nnode-id=1\n");
     assertThatThrownBy(() -> DataDirectory.open(directory, 2, "prices"))
         .isInstanceOf(IOException.class);
-    assertThat(file).content().contains("format-version=1");
+    assertThat(file).content().contains("format-version=" + version);
     DataDirectory.open(directory, 1, "prices").close();
-    assertThat(file).content().contains("format-version=2");
+    assertThat(file).content().contains("format-version=3");
   }
 
   @Test
