@@ -2,10 +2,13 @@ package dev.factd.core.fact;
 
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ public final class SegmentStore {
   private final EvidenceTable evidence;
   private final Long2IntOpenHashMap referenceCounts = new Long2IntOpenHashMap();
 
+  // The stored segments that have no reference count.
+  private final LongLinkedOpenHashSet unreferencedIds = new LongLinkedOpenHashSet();
   // Segments that this replica, as leader, has logged and not yet applied.
   private final Map<Long, byte[]> pending = new ConcurrentHashMap<>();
 
@@ -50,8 +55,23 @@ public final class SegmentStore {
     return encoding != null ? encoding : table.get(segmentId);
   }
 
-  public boolean isReferenced(long segmentId) {
-    return referenceCounts.containsKey(segmentId);
+  /** Returns the number of stored facts and segments that refer to the segment. */
+  public int getReferenceCount(long segmentId) {
+    return referenceCounts.get(segmentId);
+  }
+
+  public int getUnreferencedCount() {
+    return unreferencedIds.size();
+  }
+
+  /**
+   * Returns the unreferenced segments in rotation, but first those that have lost their last
+   * reference since the previous call. There must be one.
+   */
+  public long selectUnreferencedSegment() {
+    long segmentId = unreferencedIds.firstLong();
+    unreferencedIds.addAndMoveToLast(segmentId);
+    return segmentId;
   }
 
   public void addPending(long segmentId, byte[] encoding) {
@@ -95,6 +115,8 @@ public final class SegmentStore {
       return rootCheck != STALE;
     }
     LongArrayList unchecked = LongArrayList.of(rootId);
+    // For each element of unchecked, the index of a segment that refers to it.
+    IntArrayList parentIndexes = IntArrayList.of(-1);
     LongOpenHashSet visited = LongOpenHashSet.of(rootId);
     for (int next = 0; next < unchecked.size(); next++) {
       long segmentId = unchecked.getLong(next);
@@ -108,13 +130,15 @@ public final class SegmentStore {
       }
       Closure segment = new Closure(encoding, 0);
       if ((check != null && check == STALE) || hasChanged(segment, check, changeCount)) {
-        recordCheck(segmentId, STALE);
-        recordCheck(rootId, STALE);
+        for (int index = next; index >= 0; index = parentIndexes.getInt(index)) {
+          recordCheck(unchecked.getLong(index), STALE);
+        }
         return false;
       }
       for (int index = 0; index < segment.getSegmentCount(); index++) {
         if (visited.add(segment.getSegmentId(index))) {
           unchecked.add(segment.getSegmentId(index));
+          parentIndexes.add(next);
         }
       }
     }
@@ -193,15 +217,17 @@ public final class SegmentStore {
   void add(long segmentId, byte[] encoding) {
     if (!table.contains(segmentId)) {
       table.put(segmentId, encoding);
+      if (!referenceCounts.containsKey(segmentId)) {
+        unreferencedIds.add(segmentId);
+      }
       addReferences(new Closure(encoding, 0), 1);
     }
     pending.remove(segmentId);
   }
 
   void dropIfUnreferenced(long segmentId) {
-    byte[] encoding = table.get(segmentId);
-    if (encoding != null && !isReferenced(segmentId)) {
-      addReferences(new Closure(encoding, 0), -1);
+    if (unreferencedIds.remove(segmentId)) {
+      addReferences(new Closure(Objects.requireNonNull(table.get(segmentId)), 0), -1);
       table.remove(segmentId);
       checks.remove(segmentId);
     }
@@ -210,8 +236,14 @@ public final class SegmentStore {
   void addReferences(Closure closure, int delta) {
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       long segmentId = closure.getSegmentId(index);
-      if (referenceCounts.addTo(segmentId, delta) + delta == 0) {
+      int previousCount = referenceCounts.addTo(segmentId, delta);
+      if (previousCount == 0) {
+        unreferencedIds.remove(segmentId);
+      } else if (previousCount + delta == 0) {
         referenceCounts.remove(segmentId);
+        if (table.contains(segmentId)) {
+          unreferencedIds.addAndMoveToFirst(segmentId);
+        }
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.inspect.RepairView;
 import dev.factd.core.log.LeaderTerm;
@@ -52,6 +51,7 @@ public final class ShardRepairs {
   private final TaskStarter starter;
   private final Scheduler scheduler;
   private final Sweeper sweeper;
+  private final SegmentCollector segmentCollector;
   private long tickCount;
   private volatile int staleCount;
   private volatile int functionCount;
@@ -79,7 +79,8 @@ public final class ShardRepairs {
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
     scheduler = new Scheduler(term, host, queue, workers, starter);
-    sweeper = new Sweeper(term, host, finder, definitions, tasks, leases, index);
+    sweeper = new Sweeper(term, host, finder, definitions, tasks, leases);
+    segmentCollector = new SegmentCollector(term, index);
   }
 
   /** Passes the events of each part on to the parts that are built on it. */
@@ -136,9 +137,13 @@ public final class ShardRepairs {
     }
 
     @Override
-    public @Nullable Closure checkFact(FactRecord record, long suspectHash) {
-      Task task = tasks.ensureTask(record, suspectHash);
-      return task == null || task.attempt == null ? null : task.attempt.closure;
+    public void checkFact(FactRecord record, long suspectHash) {
+      tasks.ensureTask(record, suspectHash);
+    }
+
+    @Override
+    public void indexAttempt(long factHash) {
+      tasks.indexAttempt(factHash);
     }
   }
 
@@ -169,6 +174,7 @@ public final class ShardRepairs {
     }
     subscriber.tick(now);
     cycles.tick(now);
+    segmentCollector.dropSegments();
     sweeper.tick(now);
     queue.startInterval(leases.getCount());
     scheduler.requestStep();

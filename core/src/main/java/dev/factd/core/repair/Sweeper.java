@@ -5,7 +5,6 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
-import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.table.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,8 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets every node forget old tombstones. A sweep at revision R durably marks the facts that a
- * tombstone makes stale, and voids leases and attempts with superseded reads, before it logs R. It
- * also drops the stale segments that no fact refers to.
+ * tombstone makes stale, and voids leases and attempts with superseded reads, before it logs R.
  */
 final class Sweeper {
   private static final int STEP_SIZE = 1024;
@@ -25,11 +23,9 @@ final class Sweeper {
   private final Definitions definitions;
   private final TaskTable tasks;
   private final LeaseTable leases;
-  private final DependencyIndex index;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
   private final RepairHost host;
   private long sweptNanos;
-  private long segmentCursor;
   private boolean isRunning;
 
   Sweeper(
@@ -38,20 +34,17 @@ final class Sweeper {
       StaleFinder finder,
       Definitions definitions,
       TaskTable tasks,
-      LeaseTable leases,
-      DependencyIndex index) {
+      LeaseTable leases) {
     this.term = term;
     this.finder = finder;
     this.definitions = definitions;
     this.tasks = tasks;
     this.leases = leases;
-    this.index = index;
     this.host = host;
     this.sweptNanos = term.loop().getNanoTime();
   }
 
   void tick(long now) {
-    dropSegments();
     // A sweep would not mark the frozen facts of a split, which replicas still serve.
     if (isRunning
         || term.store().getSplitState().isHandingOff()
@@ -71,7 +64,24 @@ final class Sweeper {
       lease.computation.addTo(closureBuilder);
       lease.isSuperseded |= isAffected(closureBuilder.takeClosure());
     }
-    markFacts(tasks.copyHashes(), revision);
+    LongArrayList hashes = tasks.copyHashes();
+    checkSegments(0, () -> markFacts(hashes, revision));
+  }
+
+  /**
+   * A segment that a tombstone makes stale would later look current, and never be dropped. Its
+   * store remembers a failed check.
+   */
+  private void checkSegments(long cursor, Runnable onDone) {
+    SegmentStore segments = term.store().getSegments();
+    LongArrayList page = new LongArrayList();
+    long nextCursor = segments.getTable().collectPage(cursor, STEP_SIZE / 8, page);
+    page.forEach(segments::isSegmentCurrent);
+    if (nextCursor == 0) {
+      onDone.run();
+    } else {
+      term.loop().execute(() -> checkSegments(nextCursor, onDone));
+    }
   }
 
   /**
@@ -127,22 +137,5 @@ final class Sweeper {
       }
     }
     return false;
-  }
-
-  /** Checks a few segments on each tick. */
-  private void dropSegments() {
-    SegmentStore segments = term.store().getSegments();
-    if (segments.getTable().getSize() == 0 || term.log().isFull()) {
-      return;
-    }
-    LongArrayList page = new LongArrayList();
-    segmentCursor = segments.getTable().collectPage(segmentCursor, STEP_SIZE / 8, page);
-    for (long segmentId : page) {
-      byte[] encoding = segments.isReferenced(segmentId) ? null : segments.get(segmentId);
-      if (encoding != null && !segments.isSegmentCurrent(segmentId)) {
-        term.log().openEntry().dropSegment(segmentId);
-        index.indexSegment(segmentId, new Closure(encoding, 0), null);
-      }
-    }
   }
 }

@@ -299,9 +299,17 @@ final class TaskTable implements InputPublisher.Repairs {
    */
   void indexInheritedKeys(Task task, Attempt attempt, List<Long> keyHashes) {
     if (!keyHashes.equals(attempt.inheritedKeyHashes)) {
-      attempt.inheritedKeyHashes = keyHashes;
-      keyHashes.forEach(hash -> closureBuilder.addEntry(hash, 0));
-      index.indexFact(task.hash, null, closureBuilder.takeClosure());
+      index.removeInheritedKeys(task.hash, attempt.inheritedKeyHashes);
+      attempt.inheritedKeyHashes = index.addInheritedKeys(task.hash, keyHashes);
+    }
+  }
+
+  /** Adds the fact's attempt, if it has one, to an index that has been cleared. */
+  void indexAttempt(long hash) {
+    Task task = tasks.get(hash);
+    if (task != null && task.attempt != null) {
+      index.indexFact(hash, null, task.attempt.closure);
+      index.restoreInheritedKeys(hash, task.attempt.inheritedKeyHashes);
     }
   }
 
@@ -318,6 +326,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private void dropAttempt(Task task) {
     if (task.attempt != null) {
       index.indexFact(task.hash, task.attempt.closure, null);
+      index.removeInheritedKeys(task.hash, task.attempt.inheritedKeyHashes);
       setFailure(task, null);
       task.attempt = null;
     }

@@ -280,7 +280,9 @@ public final class ShardReplica implements StateMachine {
                 ReplicaStatuses.describeReplica(
                     getGroup(), current == null ? null : current.term, appliedIndex))
             .setFactCount(store.getTable().getSize())
-            .setMemoryBytes(store.getMemoryBytes())
+            .setMemoryBytes(
+                store.getMemoryBytes()
+                    + (current == null ? 0 : current.repairs.getIndex().getMemoryBytes()))
             .setOutboxBytes(store.getOutbox().getByteCount())
             .setOutboxQuotaBytes(host.getConfig().outboxQuotaBytes())
             .setLastVersion(store.getOutbox().getLastVersion());

@@ -26,6 +26,7 @@ public final class PostingTable {
   // By bucket: the address after its last posting, or 0.
   private final LongArrayList ends = new LongArrayList();
   private long size;
+  private long memoryBytes;
 
   public PostingTable(long expectedSize) {
     ends.size((int) (expectedSize / POSTINGS_PER_BUCKET) + 1);
@@ -33,6 +34,11 @@ public final class PostingTable {
 
   public long getSize() {
     return size;
+  }
+
+  /** Exact on the writer thread, otherwise recent. */
+  public long getMemoryBytes() {
+    return memoryBytes;
   }
 
   public void add(int key, int value) {
@@ -90,6 +96,7 @@ public final class PostingTable {
     if (freeChunks.isEmpty()) {
       int count = Math.clamp(ends.size() / 2, 1, MAX_CHUNKS_PER_ALLOCATION);
       long block = arena.allocate((long) count * CHUNK_BYTES, CHUNK_BYTES).address();
+      memoryBytes += (long) count * CHUNK_BYTES;
       for (int index = count - 1; index >= 0; index--) {
         freeChunks.push(block + (long) index * CHUNK_BYTES);
       }

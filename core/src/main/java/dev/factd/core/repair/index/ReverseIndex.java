@@ -19,6 +19,10 @@ final class ReverseIndex {
     postings = new PostingTable(expectedPostingCount);
   }
 
+  long getMemoryBytes() {
+    return postings.getMemoryBytes();
+  }
+
   boolean isMostlyObsolete() {
     return obsoleteCount > 100_000 && obsoleteCount > postings.getSize() / 2;
   }

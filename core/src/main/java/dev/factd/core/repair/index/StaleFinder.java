@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns evidence changes into repair tasks, in bounded steps. A full scan builds the reverse index
@@ -43,8 +42,11 @@ public final class StaleFinder {
     /** Applies a change of a key to the fact's task. Returns false if the fact has none. */
     boolean recheckTask(long factHash, long changedHash);
 
-    /** Gives the fact a task if it is stale. Returns the closure of its failed run, if any. */
-    @Nullable Closure checkFact(FactRecord record, long suspectHash);
+    /** Gives the fact a task if it is stale. */
+    void checkFact(FactRecord record, long suspectHash);
+
+    /** Adds what the fact's last unsuccessful run depends on, if it has one, to the new index. */
+    void indexAttempt(long factHash);
   }
 
   /** A revision whose dependents are being checked. */
@@ -283,6 +285,7 @@ public final class StaleFinder {
 
   private void scanFact(FactRecord record) {
     index.indexFact(record.getHash(), null, closureBuilder.expandClosure(record));
-    index.indexFact(record.getHash(), null, listener.checkFact(record, UNKNOWN_KEY));
+    listener.checkFact(record, UNKNOWN_KEY);
+    listener.indexAttempt(record.getHash());
   }
 }
