@@ -60,10 +60,15 @@ class Task:
     lease: Lease
     priority: int
     received_time: float
+    # 0 until the function runs.
     start_time: float = 0
+    is_start_reported: bool = False
     # The lease has a result, or is void.
     has_ended: bool = False
     read_responses: SimpleQueue[ReadResponse] = field(default_factory=SimpleQueue)
+
+    def has_timed_out(self, timeout_s: float, now: float) -> bool:
+        return self.start_time > 0 and now - self.start_time > timeout_s
 
     def end_lease(self) -> None:
         self.has_ended = True
@@ -138,9 +143,15 @@ class Dispatcher:
                 if self._is_draining:
                     return None
                 self._has_queued_task.wait_for(lambda: self._is_draining or any(self._queues))
-        task.start_time = self._progress_time = time.monotonic()
+        self._progress_time = time.monotonic()
         self._running_tasks.add(task)
         return task
+
+    def start_run(self, task: Task) -> None:
+        """Start the function's timeout. Raise LeaseEnded if the node refuses to confirm the start."""
+        if task.lease.needs_start_confirmation:
+            self.fetch_inputs(task, [], [])
+        task.start_time = time.monotonic()
 
     def fetch_inputs(self, task: Task, keys: list[InputKey], unread_indexes: list[int]) -> Sequence[Input]:
         """Block until the node answers. Raise LeaseEnded if the lease ends first."""
@@ -175,7 +186,7 @@ class Dispatcher:
             self._has_lease.wait_for(lambda: self._is_draining or self._has_unfinished_leases())
 
     def run_timers(self) -> list[Task]:
-        """Send the delayed results and the heartbeats, and return the running tasks."""
+        """Send the delayed results, the starts of runs and the heartbeats, and return the running tasks."""
         with self._lock:
             now = time.monotonic()
             self._send_results()
@@ -186,10 +197,15 @@ class Dispatcher:
             elif self._is_stalled and not is_full:
                 self._is_stalled = False
                 self._send_to_all()
+            running_tasks = list(self._running_tasks)
+            for task in running_tasks:
+                if task.start_time > 0 and not task.is_start_reported and not task.has_ended:
+                    task.is_start_reported = True
+                    task.connection.request.starts.add(shard=task.shard, term=task.term, counter=task.lease.counter)
             for connection in self._connections.values():
                 if connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S:
                     self._send_request(connection)
-            return list(self._running_tasks)
+            return running_tasks
 
     def start_draining(self) -> None:
         """Stop the grants, return the queued leases, and let idle slots exit."""

@@ -74,7 +74,10 @@ class Worker(Service):
             for function in self._functions
         ]
         hello = WorkerHello(
-            worker_name=name or f"worker-{os.getpid()}", functions=offers, lease_ms=math.ceil(lease_s * 1000)
+            worker_name=name or f"worker-{os.getpid()}",
+            functions=offers,
+            lease_ms=math.ceil(lease_s * 1000),
+            reports_starts=True,
         )
         self._shutdown_timeout_s = shutdown_timeout_s
         self._failure_log = RateLimitedLog(interval_s=10)
@@ -103,6 +106,7 @@ class Worker(Service):
         function = self._functions[task.lease.function_index]
         context = FactContext(task.lease, task.term, partial(self._dispatcher.fetch_inputs, task))
         try:
+            self._dispatcher.start_run(task)
             value = function.compute(context)
             check_value(value)
             result = Result(kind=ResultKind.RESULT_KIND_COMMIT, value=value)
@@ -120,7 +124,7 @@ class Worker(Service):
             now = time.monotonic()
             for task in self._dispatcher.run_timers():
                 function = self._functions[task.lease.function_index]
-                if now - task.received_time > function.timeout_s:
+                if task.has_timed_out(function.timeout_s, now):
                     self._abandon_task(task, function)
         self._termination.stop_service()
         self._streams.close()

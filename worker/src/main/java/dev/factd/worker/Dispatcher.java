@@ -47,6 +47,7 @@ final class Dispatcher {
   private final WorkerHello hello;
   private final SlotPool slots;
   private final TaskQueue queue;
+  private final RerunPolicy rerunPolicy;
 
   private final StreamSet<WorkStream> streams;
   private final PeriodicTask tickTask;
@@ -70,11 +71,13 @@ final class Dispatcher {
       WorkerHello hello,
       SlotPool slots,
       TaskQueue queue,
+      RerunPolicy rerunPolicy,
       @Nullable Consumer<Attempt> listener) {
     this.cluster = cluster;
     this.hello = hello;
     this.slots = slots;
     this.queue = queue;
+    this.rerunPolicy = rerunPolicy;
     offeredSlotCount = slots.getSlotCount();
     streams =
         new StreamSet<>(
@@ -276,6 +279,7 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     flushResults();
     slots.checkTimeouts(nowNanos);
+    slots.forEachTask(task -> reportStart(task, nowNanos));
     if (nowNanos - slotFreedNanos > MAX_QUEUE_NANOS) {
       List<Task> overdueTasks = queue.removeOldTasks(nowNanos - MAX_QUEUE_NANOS);
       isSaturated |= !overdueTasks.isEmpty();
@@ -287,6 +291,18 @@ final class Dispatcher {
     streams.getStreams().forEach(stream -> stream.sendHeartbeatIfDue(nowNanos));
 
     return !leases.isEmpty() || isDraining || isSaturated;
+  }
+
+  /** Reports a run that will not be queued again. The report travels with the next message. */
+  private void reportStart(Task task, long nowNanos) {
+    long startNanos = task.runStartNanos;
+    if (!task.isStartReported
+        && startNanos != 0
+        && !rerunPolicy.isBelowThreshold(startNanos, nowNanos)
+        && !leases.isVoid(task)) {
+      task.isStartReported = true;
+      task.grantingStream.addStart(task.id);
+    }
   }
 
   private void updateSlotCount() {

@@ -61,8 +61,14 @@ final class LeaseContext implements FactContext {
 
   /** Fills in the task's computation fields. */
   void runFunction(FactFunction function) {
+    if (task.lease.getNeedsStartConfirmation() && !confirmStart()) {
+      task.kind = Attempt.Kind.ABORTED;
+      task.computeEndNanos = System.nanoTime();
+      return;
+    }
     Result.Builder result;
     task.computeStartNanos = System.nanoTime();
+    task.runStartNanos = task.computeStartNanos;
     try {
       ByteString value = requireNonNull(function.compute(this), "the function returned null");
       checkState(
@@ -79,6 +85,7 @@ final class LeaseContext implements FactContext {
                   abortError == null ? FailureReporter.reportFailure(getKey(), error) : "");
       task.kind = Attempt.Kind.FAIL;
     }
+    task.runStartNanos = 0;
     task.computeEndNanos = System.nanoTime();
     isFinished = true;
     if (abortError != null) {
@@ -90,6 +97,25 @@ final class LeaseContext implements FactContext {
               .setComputeMicros(
                   TimeUnit.NANOSECONDS.toMicros(task.computeEndNanos - task.computeStartNanos));
     }
+  }
+
+  /**
+   * Waits until the server has recorded the start of the run. Returns false if the lease has ended.
+   */
+  private boolean confirmStart() {
+
+    Outcome outcome = reader.apply(task, createReadRequest().build()).getOutcome();
+    if (outcome != Outcome.OUTCOME_ACCEPTED) {
+      task.abortOutcome = outcome;
+    }
+    return outcome == Outcome.OUTCOME_ACCEPTED;
+  }
+
+  private ReadRequest.Builder createReadRequest() {
+    return ReadRequest.newBuilder()
+        .setShard(task.id.shard())
+        .setTerm(task.id.term())
+        .setCounter(task.id.counter());
   }
 
   @Override
@@ -155,10 +181,7 @@ final class LeaseContext implements FactContext {
     int fetchedCount = 0;
     while (fetchedCount < keys.size()) {
       ReadRequest request =
-          ReadRequest.newBuilder()
-              .setShard(task.id.shard())
-              .setTerm(task.id.term())
-              .setCounter(task.id.counter())
+          createReadRequest()
               .addAllKeys(
                   keys.subList(
                       fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)))

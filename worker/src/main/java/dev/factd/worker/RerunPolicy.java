@@ -21,7 +21,14 @@ final class RerunPolicy {
   boolean shouldDeferRead(Task task) {
     return queue.estimateSize() > 0
         && !task.isUrgent()
+        // After a confirmed start, a second wait in the queue would count toward the timeout.
+        && !task.lease.getNeedsStartConfirmation()
         && task.rerunCount < MAX_RERUN_COUNT
-        && System.nanoTime() - task.computeStartNanos < thresholdNanos;
+        && isBelowThreshold(task.computeStartNanos, System.nanoTime());
+  }
+
+  /** Whether a run that began at {@code startNanos} may still be aborted and queued again. */
+  boolean isBelowThreshold(long startNanos, long nowNanos) {
+    return nowNanos - startNanos < thresholdNanos;
   }
 }

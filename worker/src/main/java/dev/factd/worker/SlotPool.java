@@ -50,6 +50,10 @@ final class SlotPool {
       slots.remove(this);
     }
 
+    synchronized @Nullable Task getTask() {
+      return task;
+    }
+
     private synchronized void startTask(Task next) {
       task = next;
       interruptedNanos = 0;
@@ -64,7 +68,7 @@ final class SlotPool {
     }
 
     synchronized void checkTimeout(long nowNanos) {
-      if (task == null || isReplaced || nowNanos - task.deadlineNanos < 0) {
+      if (task == null || isReplaced || !task.hasTimedOut(nowNanos)) {
         return;
       }
       String key = task.lease.getKey();
@@ -122,6 +126,15 @@ final class SlotPool {
 
   int getHungCount() {
     return hungKeys.size();
+  }
+
+  void forEachTask(Consumer<Task> action) {
+    for (Slot slot : slots) {
+      Task task = slot.getTask();
+      if (task != null) {
+        action.accept(task);
+      }
+    }
   }
 
   void checkTimeouts(long nowNanos) {

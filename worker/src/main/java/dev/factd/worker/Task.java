@@ -26,8 +26,14 @@ final class Task {
   final WorkStream grantingStream;
   final long receivedNanos;
 
-  /** When the function's timeout ends the lease. */
-  final long deadlineNanos;
+  final long timeoutNanos;
+
+  /**
+   * When the present run began, or 0 while the function is not running. Any thread may read this.
+   */
+  volatile long runStartNanos;
+
+  boolean isStartReported;
 
   /** When the lease last entered the queue. */
   long queuedNanos;
@@ -71,7 +77,7 @@ final class Task {
     this.lease = lease;
     this.grantingStream = grantingStream;
     this.receivedNanos = receivedNanos;
-    this.deadlineNanos = receivedNanos + timeoutNanos;
+    this.timeoutNanos = timeoutNanos;
     this.queuedNanos = receivedNanos;
     this.inputs = new ArrayList<>(lease.getInputsList());
   }
@@ -90,6 +96,11 @@ final class Task {
 
   void abortRead() {
     completeRead(ReadResponse.getDefaultInstance());
+  }
+
+  boolean hasTimedOut(long nowNanos) {
+    long startNanos = runStartNanos;
+    return startNanos != 0 && nowNanos - startNanos >= timeoutNanos;
   }
 
   boolean isUrgent() {

@@ -65,6 +65,14 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     addUnsentItem(read.getSerializedSize());
   }
 
+  void addStart(Task.Id id) {
+    unsentRequest
+        .addStartsBuilder()
+        .setShard(id.shard())
+        .setTerm(id.term())
+        .setCounter(id.counter());
+  }
+
   void sendSlotCount(int slotCount) {
     unsentRequest.setSlotCount(slotCount);
     sendMessage();

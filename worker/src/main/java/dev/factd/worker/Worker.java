@@ -48,7 +48,8 @@ public final class Worker implements AutoCloseable {
     rerunPolicy = new RerunPolicy(queue, builder.rerunThreshold.toNanos());
     shutdownTimeout = builder.shutdownTimeout;
     slots = new SlotPool(queue, builder.slotCount, builder.threadFactory, this::runTask);
-    dispatcher = new Dispatcher(cluster, builder.hello.build(), slots, queue, builder.listener);
+    dispatcher =
+        new Dispatcher(cluster, builder.hello.build(), slots, queue, rerunPolicy, builder.listener);
   }
 
   public static Builder builder(ClientOptions options) {
@@ -105,7 +106,10 @@ public final class Worker implements AutoCloseable {
   public static final class Builder {
     private final ClientOptions options;
     private final WorkerHello.Builder hello =
-        WorkerHello.newBuilder().setWorkerName("worker-" + ProcessHandle.current().pid());
+        WorkerHello.newBuilder()
+            .setWorkerName("worker-" + ProcessHandle.current().pid())
+            .setHasIndependentHeartbeats(true)
+            .setReportsStarts(true);
     private final List<FactFunction> functions = new ArrayList<>();
     private int slotCount = Runtime.getRuntime().availableProcessors();
     private ThreadFactory threadFactory = Executors.defaultThreadFactory();
@@ -186,7 +190,8 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Registers a function. After {@code timeout} its lease expires, and its thread is interrupted.
+     * Registers a function. When a run has taken {@code timeout}, its lease expires, and its thread
+     * is interrupted.
      */
     public Builder register(String name, int version, Duration timeout, FactFunction function) {
       checkArgument(!name.isEmpty(), "the function name must not be empty");

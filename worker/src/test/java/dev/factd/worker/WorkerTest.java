@@ -21,6 +21,7 @@ import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import io.grpc.Status;
@@ -487,6 +488,39 @@ class WorkerTest {
     startWorker(registerWithShortTimeout(this::computeAfterGate), context -> VALUE);
     grantLease(1, 1);
     assertThat(getResult(takeResults()).getFailureMessage()).contains("InterruptedException");
+  }
+
+  @Test
+  void timeoutStartsWithTheRunAfterItsConfirmation() throws Exception {
+    startWorker(registerWithShortTimeout(this::computeAfterGate), context -> VALUE);
+    WorkResponse.Builder grant = WorkResponse.newBuilder();
+    grant
+        .addLeasesBuilder()
+        .setTerm(1)
+        .addLeasesBuilder()
+        .setCounter(1)
+        .setNeedsStartConfirmation(true);
+    stream.respond(grant.build());
+    // The lease is older than the timeout when its run starts.
+    Thread.sleep(200);
+    assertThat(starts.availablePermits()).isZero();
+
+    assertThat(answerRead(Outcome.OUTCOME_ACCEPTED).getKeysList()).isEmpty();
+
+    assertThat(getResult(takeResults()).getComputeMicros()).isGreaterThanOrEqualTo(50_000);
+  }
+
+  @Test
+  void reportsTheStartOfARun() throws Exception {
+    startWorker(1, this::computeAfterGate);
+    assertThat(stream.request().getHello().getReportsStarts()).isTrue();
+    grantLease(3, 7);
+
+    WorkRequest request =
+        cluster.work.takeExchange(exchange -> exchange.request().getStartsCount() > 0).request();
+
+    assertThat(request.getStartsList())
+        .containsExactly(RunStart.newBuilder().setTerm(3).setCounter(7).build());
   }
 
   @Test

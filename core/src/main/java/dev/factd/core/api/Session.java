@@ -16,6 +16,14 @@ public interface Session<T> {
       sendResponse(response);
     }
 
+    /**
+     * Whether the client has read nearly all responses. Leases, inputs and notices are sent only
+     * while this is true, so the shards of a node share one limit for each stream.
+     */
+    default boolean hasRoom() {
+      return true;
+    }
+
     /** Ends the stream with an error. */
     void fail(RequestException error);
   }

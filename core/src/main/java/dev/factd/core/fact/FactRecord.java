@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
@@ -94,6 +95,15 @@ public final class FactRecord {
         new ByteWriter().writeRaw(bytes, 0, bytes.length).writeLong(withdrawalVersion).takeBytes();
     withdrawn[0] = STALE_MARK_FLAG | WITHDRAWN_FLAG;
     return new FactRecord(hash, withdrawn, dictionary);
+  }
+
+  /** Returns a copy with an empty value, for a holder that needs only the versions. */
+  public FactRecord withoutValue() {
+    int lengthOffset = valueOffset - CodedOutputStream.computeUInt32SizeNoTag(valueLength);
+    int endOffset = valueOffset + valueLength;
+    ByteWriter writer = new ByteWriter().writeRaw(bytes, 0, lengthOffset).writeVarint(0);
+    return new FactRecord(
+        hash, writer.writeRaw(bytes, endOffset, bytes.length - endOffset).takeBytes(), dictionary);
   }
 
   public long getHash() {

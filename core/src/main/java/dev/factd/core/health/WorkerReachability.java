@@ -78,6 +78,11 @@ public final class WorkerReachability {
     }
 
     @Override
+    public boolean hasRoom() {
+      return delegate.hasRoom();
+    }
+
+    @Override
     public void fail(RequestException error) {
       sinks.remove(this);
       delegate.fail(error);

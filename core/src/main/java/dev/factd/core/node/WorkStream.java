@@ -15,6 +15,7 @@ import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -50,6 +51,7 @@ final class WorkStream implements Session<WorkRequest> {
       if (worker.recordLimits(request)) {
         shards.runOnLeaders(leader -> leader.getRepairs().onCapacityChange(worker));
       }
+      request.getStartsList().forEach(start -> routeStart(worker, start));
       request.getResultsList().forEach(batch -> routeResults(worker, batch));
       request.getReadsList().forEach(read -> routeRead(worker, read));
     } catch (RequestException e) {
@@ -108,8 +110,16 @@ final class WorkStream implements Session<WorkRequest> {
     sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build());
   }
 
+  private void routeStart(WorkerSession worker, RunStart start) {
+    ShardReplica replica = shards.getReplica(start.getShard());
+    if (replica != null) {
+      replica.runAsLeader(leader -> leader.getRepairs().receiveStart(worker, start));
+    }
+  }
+
   private void routeRead(WorkerSession worker, ReadRequest read) {
-    Requests.require(read.getKeysCount() > 0, "a read has no keys");
+    Requests.require(
+        read.getKeysCount() > 0 || worker.hello.getReportsStarts(), "a read has no keys");
     Requests.checkLimit(
         "the size of a read in bytes", read.getSerializedSize(), Limits.MAX_MESSAGE_BYTES / 2);
     Requests.checkInputs(read.getKeysList());

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -54,6 +55,8 @@ public final class NoticeDelivery {
   private final Outbox outbox;
   private final Map<String, NoticeFeed> feeds = new LinkedHashMap<>();
   private final SequencedSet<NoticeFeed> readyFeeds = new LinkedHashSet<>();
+  // No event shows that a stream has room again, so each tick tries these feeds.
+  private final Set<NoticeFeed> pausedFeeds = new LinkedHashSet<>();
 
   // Decoded batches by the version that precedes them, so that subscriptions share one copy.
   private final LoadingCache<Long, NoticeBatch> batches =
@@ -145,7 +148,9 @@ public final class NoticeDelivery {
   }
 
   private void removeFeed(String name) {
-    readyFeeds.remove(feeds.remove(name));
+    NoticeFeed feed = feeds.remove(name);
+    readyFeeds.remove(feed);
+    pausedFeeds.remove(feed);
   }
 
   /** Call only after a leadership check: a deposed leader may lack a new subscription. */
@@ -212,6 +217,9 @@ public final class NoticeDelivery {
             Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),
             loop.getNanoTime());
       }
+      if (feed.needsRoom()) {
+        pausedFeeds.add(feed);
+      }
     }
   }
 
@@ -265,6 +273,8 @@ public final class NoticeDelivery {
         batches.invalidateAll();
       }
     }
+    readyFeeds.addAll(pausedFeeds);
+    pausedFeeds.clear();
     sendBudget = MAX_SENDS_PER_TICK;
     sendNotices();
   }

@@ -41,6 +41,8 @@ final class NoticeFeed {
 
   // The next batch has a matching notice, and there is no consumer.
   private boolean needsConsumer;
+  // The next batch has a matching notice, and the consumer's stream had no room for it.
+  private boolean needsRoom;
 
   // A matching notice has waited since progressNanos, with no acknowledgement.
   private boolean hasWaitingNotice;
@@ -103,9 +105,10 @@ final class NoticeFeed {
     }
     if (version > acknowledgedVersion) {
       acknowledgedVersion = version;
+      needsRoom &= version <= sentVersion;
       sentVersion = Math.max(sentVersion, version);
       needsConsumer = false;
-      hasWaitingNotice = !unacknowledged.isEmpty();
+      hasWaitingNotice = needsRoom || !unacknowledged.isEmpty();
       progressNanos = now;
     }
     if (session.advanceAcknowledgement(shard, version) && stalledConsumers.remove(session)) {
@@ -114,7 +117,15 @@ final class NoticeFeed {
   }
 
   boolean canSend(long lastVersion, long windowBytes) {
-    return !needsConsumer && sentVersion < lastVersion && unacknowledgedBytes < windowBytes;
+    return !needsConsumer
+        && !isPaused()
+        && sentVersion < lastVersion
+        && unacknowledgedBytes < windowBytes;
+  }
+
+  /** Whether the feed waits for room on its consumer's stream, which all shards share. */
+  private boolean isPaused() {
+    return needsRoom && consumer != null && !consumer.sink.hasRoom();
   }
 
   /** Reads about {@code maxBytes} of stored batches, and sends their matching notices together. */
@@ -135,7 +146,8 @@ final class NoticeFeed {
         progressNanos = now;
       }
       needsConsumer = consumer == null && !notices.isEmpty();
-      if (needsConsumer) {
+      needsRoom = consumer != null && !notices.isEmpty() && !consumer.sink.hasRoom();
+      if (needsConsumer || needsRoom) {
         break;
       }
       batch.addAllNotices(notices).setLastVersion(stored.getLastVersion());
@@ -173,6 +185,10 @@ final class NoticeFeed {
       loggedVersion = acknowledgedVersion;
       log.openEntry().advanceCursor(subscription.name(), loggedVersion);
     }
+  }
+
+  boolean needsRoom() {
+    return needsRoom;
   }
 
   boolean hasConsumer() {

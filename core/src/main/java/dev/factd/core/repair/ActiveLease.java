@@ -1,23 +1,26 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.repair.input.Computation;
-import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A granted lease. Its fencing token is the leader's term and {@code counter}. */
 final class ActiveLease {
-  /** A read that waits for the leaders of its input facts to answer. */
-  record PendingRead(ReadRequest request, InputWait inputs, long startNanos) {}
+  /** A worker that reports starts loses a lease that it has not started within this time. */
+  private static final long MAX_QUEUED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   final long counter;
   final Task task;
   final Offer offer;
   final long grantedNanos;
   final boolean isCrashSuspect;
+
+  /** Whether the worker runs the function only after the leader has recorded the start. */
+  final boolean needsStartConfirmation;
 
   /** Reads append to its inputs. */
   final Computation computation;
@@ -28,8 +31,15 @@ final class ActiveLease {
   long attachedBytes;
   @Nullable PendingRead pendingRead;
 
+  /** The mean size of the inputs in the last read response, or 0. */
+  long meanReadBytes;
+
   /** A sweep found an input superseded. The evidence table may no longer show that. */
   boolean isSuperseded;
+
+  // The grant counts as the start if the worker reports none.
+  private boolean hasStarted;
+  private long startNanos;
 
   ActiveLease(long counter, Task task, Offer offer, long grantedNanos, Computation computation) {
     this.counter = counter;
@@ -38,10 +48,27 @@ final class ActiveLease {
     this.offer = offer;
     this.grantedNanos = grantedNanos;
     this.computation = computation;
+    this.hasStarted = !offer.getSession().hello.getReportsStarts();
+    this.startNanos = grantedNanos;
+    this.needsStartConfirmation =
+        !hasStarted && task.attempt != null && task.attempt.lostLeaseCount > 0;
+  }
+
+  /** Starts the function's timeout. Later calls have no effect. */
+  void recordStart(long now) {
+    if (!hasStarted) {
+      hasStarted = true;
+      startNanos = now;
+    }
+  }
+
+  /** A worker may die before it reports a start that needs no confirmation. */
+  boolean mayHaveRun() {
+    return hasStarted || !needsStartConfirmation;
   }
 
   boolean isExpired(long now) {
-    return now - grantedNanos >= offer.getTimeoutNanos()
+    return now - startNanos >= offer.getTimeoutNanos() + (hasStarted ? 0 : MAX_QUEUED_NANOS)
         || offer.getSession().isLeaseExpired(grantedNanos, now);
   }
 
@@ -57,8 +84,8 @@ final class ActiveLease {
       return null;
     }
     pendingRead = null;
-    read.inputs().close();
-    return read.request();
+    read.closeWait();
+    return read.request;
   }
 
   void refusePendingRead(Outcome cause) {

@@ -21,6 +21,9 @@ final class Attempt {
   /** The runs that failed or lost their lease. */
   int count;
 
+  /** The failed runs after which no healthy worker was left to try. */
+  int backoffCount;
+
   /** The leases that expired, or whose stream ended. */
   int lostLeaseCount;
 

@@ -11,6 +11,9 @@ final class LeaseHistory {
   /** Leases that were taken from a silent worker before they expired. */
   int takeoverCount;
 
+  /** Reads that were parked because no input arrived. */
+  int readTimeoutCount;
+
   /** Leases that were ended when an input changed, since the last rejected result. */
   int preemptionCount;
 

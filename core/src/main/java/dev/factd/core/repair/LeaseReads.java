@@ -7,11 +7,11 @@ import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
+import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.worker.WorkerLink;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.wire.InputStatus;
-import dev.factd.protocol.InputKey;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
@@ -21,21 +21,31 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Serves the reads of inputs that a lease did not carry, and parks a task on a stale one. */
 final class LeaseReads {
-  // Keeps a burst of reads below the limit of a stream's unsent responses.
+  // Bounds the inputs that a worker holds for one shard.
   private static final long MAX_WORKER_BYTES = WorkerLink.MAX_LEASED_BYTES * 3 / 2;
 
-  /** If an input's leader does not answer within this time, the task waits without its slot. */
+  /**
+   * If no input arrives for this time, the task waits without its slot. Each such timeout doubles
+   * the task's next one, since its function then starts again.
+   */
   private static final long READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 10;
+
+  /** The input facts that a read requests at once while their size is unknown. */
+  private static final int FIRST_REQUEST_COUNT = 16;
 
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final InputResolver resolver;
   private final InputSubscriber subscriber;
+  // The leases whose reads wait for room on their streams. May hold leases that have ended.
+  private final List<ActiveLease> pausedLeases = new ArrayList<>();
 
   LeaseReads(
       LeaderTerm term,
@@ -60,6 +70,11 @@ final class LeaseReads {
       return;
     }
     lease.takePendingRead();
+    if (request.getKeysCount() == 0) {
+      lease.recordStart(now);
+      session.answerRead(request, Outcome.OUTCOME_ACCEPTED, List.of());
+      return;
+    }
     Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
     if (read.inputs().size() + request.getKeysCount() > Limits.MAX_DIRECT_INPUT_COUNT
         || lease.computation.inputs().size() > 2 * Limits.MAX_DIRECT_INPUT_COUNT) {
@@ -67,78 +82,101 @@ final class LeaseReads {
       session.answerRead(request, Outcome.OUTCOME_LIMIT_EXCEEDED, List.of());
       leases.fail(lease, read, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
     } else {
-      serveRead(lease, request, null);
+      lease.pendingRead = new PendingRead(request, now);
+      advanceRead(lease);
     }
   }
 
-  /** {@code answered} is the wait that has just ended, or null on the first call. */
-  private void serveRead(ActiveLease lease, ReadRequest request, @Nullable InputWait answered) {
-    List<ResolvedInput> inputs = new ArrayList<>();
-    List<InputRef> missing = new ArrayList<>(0);
-    long byteCount = 0;
-    for (InputKey key : request.getKeysList()) {
-      InputRef ref = InputRef.of(key);
-      ResolvedInput input = resolver.resolveInput(ref);
+  /**
+   * Adds the inputs that are available to the lease's read, in order, and then answers it or waits
+   * for the next one. That input is added as it arrives, so no eviction of copies stops the read.
+   */
+  private void advanceRead(ActiveLease lease) {
+    PendingRead read = Objects.requireNonNull(lease.pendingRead);
+    long now = term.loop().getNanoTime();
+    if (!lease.offer.getSession().sink.hasRoom()) {
+      read.closeWait();
+      read.progressNanos = now;
+      pausedLeases.add(lease);
+      return;
+    }
+    while (!read.isComplete()) {
+      InputRef next = InputRef.of(read.request.getKeys(read.inputs.size()));
+      ResolvedInput input = resolver.resolveInput(next);
       if (input == null) {
-        missing.add(ref);
-      } else if (missing.isEmpty()) {
-        inputs.add(input);
-        byteCount += input.getByteCount();
-        if (byteCount >= LeaseTable.MAX_ATTACHED_BYTES) {
-          break;
-        }
+        awaitInput(lease, read, next);
+        return;
       }
+      read.addInput(input, now);
     }
-    // Delivered inputs may exceed the cache. The response then covers only the first keys.
-    boolean wereDelivered = answered != null && answered.areAllDelivered();
-    if (missing.isEmpty() || (wereDelivered && !inputs.isEmpty())) {
-      sendInputs(lease, request, inputs, byteCount);
-    } else if (answered == null) {
-      requestInputs(lease, request, missing);
-    } else if (wereDelivered && answered.getInputs().size() > 1) {
-      requestInputs(lease, request, missing.subList(0, 1));
-    } else {
-      parkTask(lease, request, missing);
+    sendInputs(lease, read);
+  }
+
+  private void awaitInput(ActiveLease lease, PendingRead read, InputRef next) {
+    Predicate<RequestedInput> isNext = input -> input.getRef().getHash() == next.getHash();
+    RequestedInput requested = read.wait == null ? null : read.wait.advance(isNext);
+    // If the first input of a wait has arrived and cannot be resolved, it is stale again.
+    if (requested == null && (read.wait == null || read.waitStartIndex < read.inputs.size())) {
+      requested = requestInputs(lease, read, next).advance(isNext);
+    }
+    if (requested == null || requested.getStatus() != InputStatus.INPUT_STATUS_UNKNOWN) {
+      parkTask(lease, read.request, findMissingInputs(read, Integer.MAX_VALUE));
     }
   }
 
-  private void sendInputs(
-      ActiveLease lease, ReadRequest request, List<ResolvedInput> inputs, long byteCount) {
+  /** Requests {@code next}, and as many later inputs as will probably fit into the response. */
+  private InputWait requestInputs(ActiveLease lease, PendingRead read, InputRef next) {
+    long meanBytes = read.wait == null ? lease.meanReadBytes : read.byteCount / read.inputs.size();
+    long count =
+        meanBytes == 0
+            ? FIRST_REQUEST_COUNT
+            : Math.ceilDiv(LeaseTable.MAX_ATTACHED_BYTES - read.byteCount, meanBytes);
+    InputWait wait = new InputWait(subscriber, lease.task.isAwaited, () -> advanceRead(lease));
+    // The local replica may have received it since, but the wait must begin with it.
+    wait.addInput(next, lease.task.readLevel, true);
+    findMissingInputs(read, count).stream()
+        .filter(input -> !InputRef.KEY_EQUALITY.equals(input, next))
+        .forEach(input -> wait.addInput(input, lease.task.readLevel, true));
+    // Closed last, so that a request that both waits have stays open.
+    read.closeWait();
+    read.wait = wait;
+    read.waitStartIndex = read.inputs.size();
+    return wait;
+  }
+
+  /** Returns the facts that this node lacks, among the next {@code keyCount} keys of the read. */
+  private List<InputRef> findMissingInputs(PendingRead read, long keyCount) {
+    return read.request.getKeysList().stream()
+        .skip(read.inputs.size())
+        .limit(keyCount)
+        .map(InputRef::of)
+        .filter(input -> input.isFact() && resolver.resolveInput(input) == null)
+        .toList();
+  }
+
+  private void sendInputs(ActiveLease lease, PendingRead read) {
     // Such inputs count as attached. If the worker has no room for them, a later lease has them.
     if (lease.attachedBytes < LeaseTable.MAX_ATTACHED_BYTES) {
       if (lease.offer.getWorker().getLeasedBytes() > MAX_WORKER_BYTES) {
-        parkTask(lease, request, List.of());
+        parkTask(lease, read.request, List.of());
         return;
       }
-      lease.addAttachedBytes(byteCount);
+      lease.addAttachedBytes(read.byteCount);
     }
-    lease.computation.inputs().addAll(inputs);
+    lease.takePendingRead();
+    lease.meanReadBytes = read.byteCount / read.inputs.size();
+    read.inputs.forEach(input -> lease.computation.inputs().add(input.withoutLargeValue()));
     lease
         .offer
         .getSession()
         .answerRead(
-            request, Outcome.OUTCOME_ACCEPTED, Lists.transform(inputs, ResolvedInput::toMessage));
-  }
-
-  private void requestInputs(ActiveLease lease, ReadRequest request, List<InputRef> missing) {
-    InputWait wait =
-        new InputWait(subscriber, lease.task.isAwaited, () -> resumeRead(lease, false));
-    lease.pendingRead = new ActiveLease.PendingRead(request, wait, term.loop().getNanoTime());
-    missing.forEach(input -> wait.addInput(input, lease.task.readLevel, true));
-    resumeRead(lease, false);
-  }
-
-  private void resumeRead(ActiveLease lease, boolean isTimedOut) {
-    ActiveLease.PendingRead read = Objects.requireNonNull(lease.pendingRead);
-    if (isTimedOut
-        || read.inputs().advance(input -> input.getStatus() == InputStatus.INPUT_STATUS_UNKNOWN)
-            == null) {
-      lease.takePendingRead();
-      serveRead(lease, read.request(), read.inputs());
-    }
+            read.request,
+            Outcome.OUTCOME_ACCEPTED,
+            Lists.transform(read.inputs, ResolvedInput::toMessage));
   }
 
   private void parkTask(ActiveLease lease, ReadRequest request, List<InputRef> missing) {
+    lease.takePendingRead();
     Task task = lease.task;
     Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
     List<InputRef> hints = read.getInputRefs();
@@ -161,10 +199,21 @@ final class LeaseReads {
     leases.release(lease, Outcome.OUTCOME_PARKED);
   }
 
+  void resumePausedReads() {
+    List<ActiveLease> resumed = pausedLeases.stream().distinct().toList();
+    pausedLeases.clear();
+    resumed.stream().filter(lease -> lease.pendingRead != null).forEach(this::advanceRead);
+  }
+
   void checkTimeouts(long now) {
     for (ActiveLease lease : leases.copyAll()) {
-      if (lease.pendingRead != null && now - lease.pendingRead.startNanos() > READ_TIMEOUT_NANOS) {
-        resumeRead(lease, true);
+      PendingRead read = lease.pendingRead;
+      int timeoutCount = lease.task.history == null ? 0 : lease.task.history.readTimeoutCount;
+      if (read != null
+          && now - read.progressNanos
+              > READ_TIMEOUT_NANOS << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS)) {
+        lease.task.getOrCreateHistory().readTimeoutCount++;
+        parkTask(lease, read.request, findMissingInputs(read, Integer.MAX_VALUE));
       }
     }
   }

@@ -96,6 +96,7 @@ final class LeaseTable {
             .setKeyBytes(record.getKey())
             .setFunctionIndex(offer.getIndex())
             .setParameters(record.getParameters())
+            .setNeedsStartConfirmation(lease.needsStartConfirmation)
             .setPriority(task.isAwaited ? 2 : priority);
     List<ResolvedInput> inputs = computation.inputs();
     lease.addAttachedBytes(record.getParameters().size());
@@ -106,8 +107,9 @@ final class LeaseTable {
       }
       message.addInputs(inputs.get(index).toMessage());
       lease.addAttachedBytes(inputs.get(index).getByteCount());
+      inputs.set(index, inputs.get(index).withoutLargeValue());
     }
-    lease.slots = workers.addLease(offer, message, now);
+    lease.slots = workers.addLease(offer, message, lease.attachedBytes, now);
     leases.put(lease.counter, lease);
     task.leaseCounter = lease.counter;
     task.waitCount = 0;
@@ -167,9 +169,18 @@ final class LeaseTable {
     task.hints = computation.getInputRefs();
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
     attempt.failedOffer = lease.offer;
-    lease.offer.recordFailure();
+    attempt.count++;
+    // A fact that has failed on every worker says nothing about this one.
+    if (attempt.backoffCount == 0) {
+      lease.offer.recordFailure();
+    }
     tasks.setFailure(task, message);
-    tasks.backOff(task, ++attempt.count);
+    // The worker may be the cause, so the delay grows only when no healthy one is left to try.
+    if (attempt.count >= task.function.getWorkerCount()
+        || !task.function.hasOtherHealthyOffer(lease.offer)) {
+      attempt.backoffCount++;
+    }
+    tasks.backOff(task, Math.max(1, attempt.backoffCount));
   }
 
   /** Ends the task of a fact whose definition has changed, and its lease if it has one. */
@@ -215,8 +226,12 @@ final class LeaseTable {
    * Ends the lease of a worker that died or hung. The fact may be the cause, so from the second
    * loss on it backs off. The random delays separate it from the facts that shared its worker.
    */
-  private void revoke(ActiveLease lease, Outcome cause) {
+  void revoke(ActiveLease lease, Outcome cause) {
     Task task = lease.task;
+    if (!lease.mayHaveRun()) {
+      release(lease, cause);
+      return;
+    }
     remove(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
     attempt.count++;
@@ -232,30 +247,34 @@ final class LeaseTable {
     tasks.backOff(task, attempt.lostLeaseCount + 2);
   }
 
-  /** Ends the leases that have expired, and the overdue ones of silent workers. */
+  /**
+   * Ends the leases that have expired, and the overdue ones of silent workers, which it suspends.
+   */
   void checkLeases(long now) {
     // After a pause of this node, messages from the workers are still queued.
     boolean wasPaused = now - checkedNanos >= HEARTBEAT_TIMEOUT_NANOS / 2;
     checkedNanos = now;
     for (ActiveLease lease : copyAll()) {
       long silenceNanos = now - lease.offer.getSession().getLastMessageNanos();
-      if (lease.isExpired(now)) {
+      boolean isSilent = silenceNanos > HEARTBEAT_TIMEOUT_NANOS;
+      boolean isExpired = lease.isExpired(now);
+      boolean isOverdue = isSilent && !wasPaused && isOverdue(lease, now);
+      if (isOverdue || (isSilent && isExpired)) {
+        lease.offer.getWorker().suspend(now);
+      }
+      if (isExpired) {
         revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
-      } else if (!wasPaused && silenceNanos > HEARTBEAT_TIMEOUT_NANOS && isOverdue(lease, now)) {
+      } else if (isOverdue && lease.offer.getSession().hello.getHasIndependentHeartbeats()) {
         lease.task.getOrCreateHistory().takeoverCount++;
         release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
-      } else {
-        continue;
-      }
-      if (silenceNanos > HEARTBEAT_TIMEOUT_NANOS) {
-        lease.offer.getWorker().suspend(now);
       }
     }
   }
 
   /**
-   * Whether another worker would probably have finished by now. The function itself may block the
-   * heartbeats, so each takeover quadruples the time that the next lease gets.
+   * Whether another worker would probably have finished by now. A function may pause its whole
+   * process, as through garbage collection, so each takeover quadruples the time that the next
+   * lease gets.
    */
   private static boolean isOverdue(ActiveLease lease, long now) {
     FunctionState function = lease.task.function;

@@ -62,6 +62,13 @@ final class ResultValidator {
     for (Result result : batch.getResultsList()) {
       long now = term.loop().getNanoTime();
       ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
+      // The report of the run's start may have been delayed, or overtaken by this result.
+      if (lease != null
+          && lease.offer.getSession().hello.getReportsStarts()
+          && result.getComputeMicros() >= lease.offer.getTimeoutNanos() / 1000) {
+        leases.revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+        lease = null;
+      }
       long version = term.log().getNextVersion();
       Outcome outcome;
       if (lease != null && lease.task.hash == result.getFactId()) {

@@ -19,6 +19,7 @@ import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,7 @@ public final class ShardRepairs {
       leases.checkLeases(now);
       reads.checkTimeouts(now);
     }
+    reads.resumePausedReads();
     subscriber.tick(now);
     cycles.tick(now);
     segmentCollector.dropSegments();
@@ -261,6 +263,14 @@ public final class ShardRepairs {
   /** Ends the leases of results that no barrier admitted. */
   public void discardResults(ResultBatch batch) {
     results.discardResults(batch);
+  }
+
+  public void receiveStart(WorkerSession session, RunStart start) {
+    long now = term.loop().getNanoTime();
+    ActiveLease lease = leases.findLive(start.getTerm(), start.getCounter(), now);
+    if (lease != null && lease.offer.getSession().equals(session)) {
+      lease.recordStart(now);
+    }
   }
 
   public void receiveRead(WorkerSession session, ReadRequest request) {

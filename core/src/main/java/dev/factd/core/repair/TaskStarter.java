@@ -164,10 +164,13 @@ final class TaskStarter {
       return inputs;
     }
     List<InputRef> missing = new ArrayList<>();
+    long byteCount = 0;
     for (InputRef hint : hints) {
       ResolvedInput input = resolver.resolveInput(hint);
       if (input != null) {
-        inputs.add(input);
+        // No lease carries the values past this size.
+        inputs.add(byteCount < LeaseTable.MAX_ATTACHED_BYTES ? input : input.withoutLargeValue());
+        byteCount += input.getByteCount();
       } else {
         missing.add(hint);
       }

@@ -182,6 +182,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> observer) {
     return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get(), budget)
+        .markAsPaced()
         .open(node::openWorkSession);
   }
 
@@ -189,6 +190,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
     return new ResponseStream<ConsumeRequest, ConsumeResponse>(
             observer, connectionLoop.get(), budget)
+        .markAsPaced()
         .open(node::openConsumeSession);
   }
 

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * message. While the client does not read, no request is read either. The stream ends if the
  * responses to requests that were already read exceed {@link #MAX_UNSENT_BYTES}, or {@link
  * #MAX_MERGED_BYTES} while the node's {@link ResponseBudget} is exhausted.
+ *
+ * <p>The senders of a <em>paced</em> stream wait for {@link #hasRoom}. Such a stream does not end
+ * because of the node's budget, and its requests, which renew leases, are read until it is
+ * congested.
  */
 final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   static final long MAX_UNSENT_BYTES = 128 << 20;
@@ -51,6 +55,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private long outstandingResultCount;
   private long budgetedBytes;
   private boolean carriesChanges;
+  private boolean isPaced;
   private boolean isReadPending;
   private boolean isHalfClosed;
   private boolean isClosed;
@@ -80,6 +85,12 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   /** A revocation then ends the call with UNKNOWN while a request has no result. */
   ResponseStream<Q, R> markRequestsAsChanges() {
     carriesChanges = true;
+    return this;
+  }
+
+  /** Call before {@link #open}. */
+  ResponseStream<Q, R> markAsPaced() {
+    isPaced = true;
     return this;
   }
 
@@ -153,12 +164,17 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
 
   private void submitResponse(R response) {
     long previousByteCount = unsentByteCount.getAndAdd(response.getSerializedSize());
-    if (exceedsShare(previousByteCount, 1)) {
+    if (isPaced ? previousByteCount > MAX_UNSENT_BYTES : exceedsShare(previousByteCount, 1)) {
       isOverflowed = true;
     }
     if (!isOverflowed) {
       submittedResponses.add(response);
     }
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return unsentByteCount.get() < MAX_MERGED_BYTES;
   }
 
   @Override
@@ -225,7 +241,8 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       call.onNext(response);
     }
     updateBudget();
-    if (isClosed || !unsentResponses.isEmpty()) {
+    boolean readsWhileSending = isPaced && !isHalfClosed && !isCongested();
+    if (isClosed || (!unsentResponses.isEmpty() && !readsWhileSending)) {
       return;
     }
     if (!isHalfClosed) {

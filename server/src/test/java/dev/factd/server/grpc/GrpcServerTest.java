@@ -324,6 +324,28 @@ final class GrpcServerTest {
   }
 
   @Test
+  void workStreamHasNoRoomButReadsRequestsWhileItsClientDoesNotRead() throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
+    workHandler = _ -> requestCount.incrementAndGet();
+    var call = stub.work();
+    call.write(WorkRequest.getDefaultInstance());
+    for (int index = 0; index < 32; index++) {
+      sendLease(0, index, LARGE_VALUE);
+    }
+    for (int count = 0; count < 5; count++) {
+      call.write(WorkRequest.getDefaultInstance());
+    }
+    await().atMost(Duration.ofSeconds(30)).until(() -> requestCount.get() == 6);
+    assertThat(workSink.join().hasRoom()).isFalse();
+
+    for (int index = 0; index < 32; index++) {
+      call.read();
+    }
+
+    assertThat(workSink.join().hasRoom()).isTrue();
+  }
+
+  @Test
   void refusesLookupsWhileOtherStreamsExhaustTheBudget() throws Exception {
     int keyCount = 48;
     lookupValue = LARGE_VALUE;

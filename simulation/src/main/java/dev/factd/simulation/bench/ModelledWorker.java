@@ -75,6 +75,7 @@ final class ModelledWorker {
     WorkerHello.Builder hello =
         WorkerHello.newBuilder()
             .setWorkerName("worker-" + workerIndex)
+            .setHasIndependentHeartbeats(true)
             .setLeaseMs(run.getWorkload().workers().leaseMillis());
     run.getWorkload()
         .facts()

@@ -24,6 +24,7 @@ public final class ClientStream<Q, R> {
   private Runnable closeHandler = () -> {};
   private boolean isClosed;
   private boolean isBlackholed;
+  private boolean hasRoom = true;
 
   public ClientStream(
       SimulatedCluster cluster,
@@ -37,6 +38,11 @@ public final class ClientStream<Q, R> {
           @Override
           public void sendResponse(R response) {
             toClient.sendMessage(() -> runIfOpen(() -> onResponse.accept(response)));
+          }
+
+          @Override
+          public boolean hasRoom() {
+            return hasRoom;
           }
 
           @Override
@@ -69,6 +75,11 @@ public final class ClientStream<Q, R> {
       isClosed = true;
       sendToNode(() -> closeHandler.run());
     }
+  }
+
+  /** While {@code hasRoom} is false, the node sees a client that has not read its responses. */
+  public void setHasRoom(boolean hasRoom) {
+    this.hasRoom = hasRoom;
   }
 
   /** Silently drops all messages. The node sees no close until the returned action runs. */

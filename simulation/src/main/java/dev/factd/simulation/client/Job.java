@@ -47,6 +47,10 @@ public final class Job {
     return lease.getKey();
   }
 
+  public boolean needsStartConfirmation() {
+    return lease.getNeedsStartConfirmation();
+  }
+
   public Program getProgram() {
     return program;
   }

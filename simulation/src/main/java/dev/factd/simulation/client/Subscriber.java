@@ -60,6 +60,11 @@ public final class Subscriber {
     crashProbability = probability;
   }
 
+  /** Applies {@link ClientStream#setHasRoom} to the open streams. */
+  public void setHasRoom(boolean hasRoom) {
+    connections.forEach(connection -> connection.stream.setHasRoom(hasRoom));
+  }
+
   public void setAbsent(boolean isAbsent) {
     this.isAbsent = isAbsent;
     if (isAbsent) {

@@ -42,7 +42,10 @@ public final class Worker {
       boolean declaresSlots) {
     public WorkRequest createHelloRequest() {
       WorkerHello.Builder hello =
-          WorkerHello.newBuilder().setWorkerName(name).setLeaseMs(leaseMillis);
+          WorkerHello.newBuilder()
+              .setWorkerName(name)
+              .setLeaseMs(leaseMillis)
+              .setHasIndependentHeartbeats(true);
       functionVersions.forEach(
           (function, version) ->
               hello.addFunctions(

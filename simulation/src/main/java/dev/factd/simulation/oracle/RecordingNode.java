@@ -421,6 +421,11 @@ public final class RecordingNode implements NodeApi {
       }
 
       @Override
+      public boolean hasRoom() {
+        return sink.hasRoom();
+      }
+
+      @Override
       public void fail(RequestException error) {
         traceMessage("ends a stream with", error.getDetail());
         sink.fail(error);

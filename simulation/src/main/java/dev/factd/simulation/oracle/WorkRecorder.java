@@ -17,6 +17,7 @@ import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -24,7 +25,9 @@ import dev.factd.simulation.model.Values;
 import dev.factd.simulation.oracle.History.Grant;
 import dev.factd.simulation.oracle.History.LeaseId;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Records one Work stream, and decides which of its leases have certainly ended. */
@@ -37,6 +40,7 @@ final class WorkRecorder {
   private final NodeProbe probe;
   private final History history;
   private final List<OpenLease> openLeases = new ArrayList<>();
+  private final Map<Grant, Long> startNanosByGrant = new IdentityHashMap<>();
   private final long openNanos;
   private WorkerHello hello = WorkerHello.getDefaultInstance();
   private long lastRequestNanos;
@@ -53,6 +57,10 @@ final class WorkRecorder {
     }
     markExpiredLeases();
     lastRequestNanos = history.scheduler.getTimeNanos();
+    for (RunStart start : request.getStartsList()) {
+      startNanosByGrant.putIfAbsent(
+          getGrant(start.getShard(), start.getTerm(), start.getCounter()), lastRequestNanos);
+    }
     for (ResultBatch batch : request.getResultsList()) {
       for (Result result : batch.getResultsList()) {
         Grant grant = getGrant(batch.getShard(), batch.getTerm(), result.getCounter());
@@ -75,10 +83,17 @@ final class WorkRecorder {
     for (OpenLease lease : openLeases) {
       if (hasElapsed(Math.max(lease.grant.timeNanos, lastRequestNanos), hello.getLeaseMs())) {
         lease.grant.markEnded("the stream was silent for longer than lease_ms");
-      } else if (hasElapsed(lease.grant.timeNanos, lease.timeoutMillis)) {
+      } else if (hasElapsed(getStartNanos(lease.grant), lease.timeoutMillis)) {
         lease.grant.markEnded("the function exceeded timeout_ms");
       }
     }
+  }
+
+  /** Returns the start of the function's timeout, which is the present if the lease is queued. */
+  private long getStartNanos(Grant grant) {
+    return hello.getReportsStarts()
+        ? startNanosByGrant.getOrDefault(grant, history.scheduler.getTimeNanos())
+        : grant.timeNanos;
   }
 
   private boolean hasElapsed(long startNanos, long durationMillis) {

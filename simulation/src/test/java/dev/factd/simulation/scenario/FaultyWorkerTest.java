@@ -13,6 +13,7 @@ import dev.factd.simulation.model.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the
@@ -45,7 +46,53 @@ class FaultyWorkerTest {
   }
 
   @SeededTest
-  void functionThatBlocksHeartbeatsCommits(long seed) {
+  void chainIsRepairedByOneHealthyWorkerAmongManyBrokenOnes(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      IntStream.range(0, 30).forEach(_ -> context.startWorker().setBroken(true));
+      context.startWorker();
+      context.defineFact("level/0", Key.ofEvidence("rate"));
+      for (int level = 1; level < 10; level++) {
+        context.defineFact("level/" + level, Key.ofFact("level/" + (level - 1)));
+      }
+
+      context.runFor(5_000);
+
+      assertThat(context.collectNotices("level/9")).hasSize(1);
+    }
+  }
+
+  @SeededTest
+  void factThatFailsOnEveryWorkerBacksOff(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      IntStream.range(0, 12).forEach(_ -> context.startWorker().setBroken(true));
+      context.defineQuote();
+
+      context.runFor(10_000);
+
+      assertThat(context.explainFact("quote").getAttemptCount()).isBetween(12, 24);
+    }
+  }
+
+  @SeededTest
+  void functionThatBlocksHeartbeatsCommitsUnderItsFirstLease(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker blocked =
+          new ManualWorker(context, SHARD_LEADER, hello -> hello.clearHasIndependentHeartbeats());
+      Job job = blocked.takeJob();
+      blocked.stopHeartbeats();
+      ManualWorker other = new ManualWorker(context, SHARD_LEADER);
+      context.runFor(TestCluster.LEASE_MILLIS - 1_000);
+      List<String> laterKeys = defineFacts(context, FUNCTION, 4, 1);
+
+      assertThat(Stream.generate(other::takeJob).limit(4).map(Job::getKey))
+          .containsExactlyInAnyOrderElementsOf(laterKeys);
+      assertThat(blocked.commitJob(job)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void functionThatPausesItsWholeProcessCommitsAfterATakeover(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
       List<Outcome> outcomes = new ArrayList<>();

@@ -6,6 +6,7 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One Work stream whose results the test sends. It reads inputs and sends heartbeats by itself. */
 final class ManualWorker {
@@ -30,16 +32,21 @@ final class ManualWorker {
   private final Queue<CompletableFuture<Outcome>> outcomes = new ArrayDeque<>();
   private final List<Job.Id> promotedIds = new ArrayList<>();
   private boolean isSilent;
+  private boolean readsAllFacts;
 
   ManualWorker(TestCluster context, int nodeId) {
     this(context, nodeId, TestCluster.LEASE_MILLIS);
   }
 
   ManualWorker(TestCluster context, int nodeId, int leaseMillis) {
+    this(context, nodeId, hello -> hello.setLeaseMs(leaseMillis));
+  }
+
+  ManualWorker(TestCluster context, int nodeId, Consumer<WorkerHello.Builder> configureHello) {
     this.context = context;
     WorkRequest.Builder helloRequest =
         context.createWorkerSettings().createHelloRequest().toBuilder();
-    helloRequest.getHelloBuilder().setLeaseMs(leaseMillis);
+    configureHello.accept(helloRequest.getHelloBuilder());
     hello = helloRequest.getHello();
     stream =
         new ClientStream<>(context.cluster, nodeId, NodeApi::openWorkSession, this::handleResponse);
@@ -77,6 +84,26 @@ final class ManualWorker {
     stream.sendRequest(WorkRequest.newBuilder().setSlotCount(slotCount).build());
   }
 
+  void setHasRoom(boolean hasRoom) {
+    stream.setHasRoom(hasRoom);
+  }
+
+  void reportStart(Job job) {
+    Job.Id id = job.getId();
+    RunStart.Builder start =
+        RunStart.newBuilder().setShard(id.shard()).setTerm(id.term()).setCounter(id.counter());
+    stream.sendRequest(WorkRequest.newBuilder().addStarts(start).build());
+  }
+
+  /** Sends a read without keys, and returns when it is accepted. */
+  void confirmStart(Job job) {
+    WorkRequest.Builder request = job.createReadRequest(Key.ofEvidence("unused")).toBuilder();
+    request.getReadsBuilder(0).clearKeys();
+    readingJobs.add(job);
+    stream.sendRequest(request.build());
+    context.waitUntil(() -> finishedJobs.remove(job));
+  }
+
   void close() {
     stream.close();
   }
@@ -106,7 +133,20 @@ final class ManualWorker {
 
   void startRead(Job job, Key key) {
     readingJobs.add(job);
-    stream.sendRequest(job.createReadRequest(key));
+    WorkRequest.Builder request = job.createReadRequest(key).toBuilder();
+    if (readsAllFacts) {
+      job.getProgram().steps().stream()
+          .map(Program.Step::key)
+          .dropWhile(next -> !next.equals(key))
+          .skip(1)
+          .forEach(next -> request.getReadsBuilder(0).addKeys(next.toInputKey()));
+    }
+    stream.sendRequest(request.build());
+  }
+
+  /** From now on, a read asks for all the facts that the program has not read yet. */
+  void readAllFactsAtOnce() {
+    readsAllFacts = true;
   }
 
   Outcome commitJob(Job job) {

@@ -18,9 +18,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvedInput(
     InputRef ref, long valueVersion, ByteString value, @Nullable FactRecord fact) {
+  private static final int MAX_RETAINED_VALUE_BYTES = 1024;
+
   public static ResolvedInput of(InputRef input, FactRecord fact) {
     return new ResolvedInput(
         input.withVersion(fact.getVersion(), false), fact.getValueVersion(), fact.getValue(), fact);
+  }
+
+  /** Drops a large value that has been sent or will not be, since a commit needs only versions. */
+  public ResolvedInput withoutLargeValue() {
+    return value.size() <= MAX_RETAINED_VALUE_BYTES
+        ? this
+        : new ResolvedInput(
+            ref, valueVersion, ByteString.EMPTY, fact == null ? null : fact.withoutValue());
   }
 
   public void addTo(ClosureBuilder closure) {

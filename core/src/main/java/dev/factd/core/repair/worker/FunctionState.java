@@ -72,6 +72,10 @@ public final class FunctionState {
     return workerCount;
   }
 
+  public boolean hasOtherHealthyOffer(Offer excluded) {
+    return offers.stream().anyMatch(offer -> !offer.equals(excluded) && offer.isHealthy());
+  }
+
   /** Functions with the same id run on the same workers, and so compete for the same slots. */
   public long getWorkerGroupId() {
     return workerGroupId;

@@ -52,6 +52,11 @@ public final class Offer {
     return isCurrent() && (!isEjected || now - probeNanos >= 0);
   }
 
+  /** Whether a run here is likely to succeed if its fact can. */
+  boolean isHealthy() {
+    return isCurrent() && consecutiveFailureCount < FAILURES_BEFORE_EJECTION;
+  }
+
   void postponeProbe(long now) {
     probeNanos = now + PROBE_INTERVAL_NANOS;
   }

@@ -19,6 +19,7 @@ public final class WorkerLink {
   final Map<FunctionState, List<Offer>> offers = new LinkedHashMap<>();
   final LeaseWindow window = new LeaseWindow();
   final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
+  long unsentBytes;
   boolean hasUrgentLease;
 
   /** A barrier and a leadership check have passed since this leader learned of the stream. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** A shard leader's workers and their functions. It chooses the worker for each lease. */
 public final class WorkerPool {
 
+  // Smaller batches are not visible to the stream's limit until the scheduler's step ends.
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
   private final LeaderTerm term;
   private final IntSupplier shardCount;
   private final Consumer<FunctionState> onFunctionChange;
@@ -142,7 +145,7 @@ public final class WorkerPool {
         continue;
       }
       Offer offer = link.findUsableOffer(function, now);
-      if (offer != null) {
+      if (offer != null && link.session.sink.hasRoom()) {
         return offer;
       }
     }
@@ -151,25 +154,31 @@ public final class WorkerPool {
 
   /**
    * Returns an offer for a lease that must not wait for room, and so may double a window. Retries
-   * visit every worker, because the search starts after {@code failed}.
+   * visit every healthy worker, or every worker if none is, because the search starts after {@code
+   * failed}.
    */
   public @Nullable Offer findExtraOffer(FunctionState function, @Nullable Offer failed, long now) {
     List<Offer> offers = function.offers;
-    int startIndex =
-        failed == null ? term.random().nextInt(offers.size()) : offers.indexOf(failed) + 1;
+    int failedIndex = failed == null ? -1 : offers.indexOf(failed);
+    int startIndex = failedIndex < 0 ? term.random().nextInt(offers.size()) : failedIndex + 1;
+    Offer unhealthy = null;
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
           && offer.isUsable(now)
-          && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)) {
-        return offer;
+          && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)
+          && offer.getSession().sink.hasRoom()) {
+        if (offer.isHealthy()) {
+          return offer;
+        }
+        unhealthy = unhealthy == null ? offer : unhealthy;
       }
     }
-    return null;
+    return unhealthy;
   }
 
   /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
-  public double addLease(Offer offer, Lease.Builder lease, long now) {
+  public double addLease(Offer offer, Lease.Builder lease, long byteCount, long now) {
     WorkerLink link = offer.getWorker();
     if (link.unsentLeases.getLeasesCount() == 0) {
       linksWithUnsentLeases.add(link);
@@ -182,6 +191,10 @@ public final class WorkerPool {
     // or until it has a batch in proportion to the leases that it holds.
     if (!link.hasIdleSlots() && link.unsentLeases.getLeasesCount() >= link.leaseCount / 4) {
       candidates.addLast(link);
+    }
+    link.unsentBytes += byteCount;
+    if (link.unsentBytes >= MAX_BATCH_BYTES) {
+      sendLeases(now);
     }
     return link.window.acquireSlots(offer.function.getPrefetchComputeNanos());
   }
@@ -199,6 +212,7 @@ public final class WorkerPool {
       link.unsentLeases.setShard(term.shard()).setTerm(term.number());
       link.session.sendLeases(link.unsentLeases, link.hasUrgentLease, now);
       link.unsentLeases.clear();
+      link.unsentBytes = 0;
       link.hasUrgentLease = false;
     }
     linksWithUnsentLeases.clear();

@@ -1,0 +1,81 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.simulation.client.Job;
+
+/** A worker that reports the starts of its runs costs a fact nothing for the time in its queue. */
+class RunStartTest {
+  private static final int TIMEOUT_MILLIS = 600;
+
+  @SeededTest
+  void timeInTheQueueDoesNotCountTowardTheTimeout(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = startWorker(context);
+      Job job = worker.takeJob();
+      context.runFor(20 * TIMEOUT_MILLIS);
+      worker.reportStart(job);
+      context.runFor(TIMEOUT_MILLIS - 100);
+
+      assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void timeoutCountsFromTheFirstReportOfTheStart(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = startWorker(context);
+      Job job = worker.takeJob();
+      for (int count = 0; count < 2; count++) {
+        worker.reportStart(job);
+        context.runFor(TIMEOUT_MILLIS - 100);
+      }
+
+      assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_LEASE_EXPIRED);
+    }
+  }
+
+  @SeededTest
+  void resultOfALongerRunIsRejectedWithoutAReportOfItsStart(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineFact("quote", TestCluster.createProgram(10, TIMEOUT_MILLIS + 1));
+      ManualWorker worker = startWorker(context);
+
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_LEASE_EXPIRED);
+    }
+  }
+
+  @SeededTest
+  void onlyRunsThatMayHaveStartedCountAsCrashes(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      for (int count = 0; count < 5; count++) {
+        ManualWorker worker = startWorker(context);
+        assertThat(worker.takeJob().needsStartConfirmation()).isEqualTo(count > 0);
+        worker.close();
+      }
+      context.runFor(100);
+      assertThat(context.explainFact("quote").getAttemptCount()).isEqualTo(1);
+
+      for (int count = 0; count < 2; count++) {
+        ManualWorker worker = startWorker(context);
+        worker.confirmStart(worker.takeJob());
+        worker.close();
+      }
+
+      context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
+    }
+  }
+
+  private static ManualWorker startWorker(TestCluster context) {
+    return new ManualWorker(
+        context,
+        SHARD_LEADER,
+        hello -> hello.setReportsStarts(true).getFunctionsBuilder(0).setTimeoutMs(TIMEOUT_MILLIS));
+  }
+}
