@@ -27,7 +27,6 @@ import dev.factd.simulation.oracle.History.LeaseId;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Records one Work stream, and decides which of its leases have certainly ended. */
@@ -40,7 +39,7 @@ final class WorkRecorder {
   private final NodeProbe probe;
   private final History history;
   private final List<OpenLease> openLeases = new ArrayList<>();
-  private final Map<Grant, Long> startNanosByGrant = new IdentityHashMap<>();
+  private final IdentityHashMap<Grant, Long> startNanosByGrant = new IdentityHashMap<>();
   private final long openNanos;
   private WorkerHello hello = WorkerHello.getDefaultInstance();
   private long lastRequestNanos;

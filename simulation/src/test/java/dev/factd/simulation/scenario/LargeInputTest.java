@@ -22,7 +22,7 @@ class LargeInputTest {
   private static final int VALUE_BYTES = 500_000;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 140, 400})
+  @ValueSource(ints = {140, 400})
   void factWithLargeRemoteInputsCommitsAfterFewRuns(int delayMillis) {
     try (TestCluster context = new TestCluster(1, createSettings())) {
       List<String> inputKeys =
@@ -41,11 +41,15 @@ class LargeInputTest {
 
       ManualWorker worker = new ManualWorker(context, totalNode);
       worker.readAllFactsAtOnce();
+      long startNanos = context.scheduler.getTimeNanos();
 
       assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
       assertThat(context.cluster.getHistory().getLeasedKeys())
           .filteredOn(total::equals)
           .hasSizeLessThanOrEqualTo(2);
+      // A read gets five inputs in one round trip, and none is requested twice.
+      assertThat((context.scheduler.getTimeNanos() - startNanos) / Scheduler.MILLISECOND)
+          .isLessThan(INPUT_COUNT / 2L * delayMillis);
     }
   }
 
