@@ -5,10 +5,9 @@
 **Cause.** Each attempt of a dependent added a posting for each of up to 256 keys that the failed input had read. Nothing counted them as obsolete,
 so the index was never rebuilt. A rebuild for another reason lost them.
 
-**Fix.** `DependencyIndex` indexes such a list of keys once, like a segment, and counts its references. A dependent has one posting, which becomes
-obsolete with its attempt, and a rebuild restores it. A shard's `memory_bytes` now includes its leader's index.
+**Fix.** The index has no inherited keys. Only waits and listings need them, and [`RunHistory`](bug-n78-deployment-forgets-failed-dependents.md) keeps one
+shared list for all readers of a failed input. A shard's `memory_bytes` now includes its leader's index.
 
 **Rejected.** Only counting the postings as obsolete would still take 2 KiB for each failed dependent, and rebuild the index at every other write.
 
-**Test.** `MemoryLeakTest.dependentsOfAFailedInputKeepTheirSizeWhileARateChanges`: the leaders grew from 2.1 to 11.2 MB before the fix, and grow from
-0.3 to 0.5 MB with it.
+**Test.** `MemoryLeakTest.dependentsOfAFailedInputKeepTheirSizeWhileARateChanges`: the leaders grew from 2.1 to 11.2 MB before the fix.

@@ -108,7 +108,8 @@ public class ListCommand extends ClientCommand {
     return Text.escapeControls(fact.getKey())
         + "  "
         + ProtoJson.formatEnum(fact.getStatus().getValueDescriptor())
-        + (detail.isEmpty() ? "" : "  " + Text.escapeControls(detail));
+        + (detail.isEmpty() ? "" : "  " + Text.escapeControls(detail))
+        + (fact.getIsDependenceUnknown() ? "  (dependence unknown)" : "");
   }
 
   private String formatGroups(List<FactGroup> groups) {

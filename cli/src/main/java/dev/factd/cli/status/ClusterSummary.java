@@ -92,7 +92,9 @@ public final class ClusterSummary {
 
   /** True if no fact is stale, with every change through {@code revision} taken into account. */
   boolean isEveryFactValid(long revision) {
-    return getLeaderlessShards().isEmpty()
+    // A node that has not joined its cluster knows no shard.
+    return getShardCount() > 0
+        && getLeaderlessShards().isEmpty()
         && getLeadingReplicas().stream()
             .allMatch(shard -> Leaders.isRepaired(shard.getLeader(), revision));
   }

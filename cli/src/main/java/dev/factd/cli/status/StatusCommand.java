@@ -10,7 +10,9 @@ import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NodeReport;
 import dev.factd.client.RetryableException;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.server.http.ProtoJson;
 import java.time.Duration;
@@ -60,7 +62,9 @@ public final class StatusCommand extends ClientCommand {
     ClusterSummary previous = first;
     long previousNanos = System.nanoTime();
     printProgress(first, 0);
-    while (!(isUntilValid && previous.isEveryFactValid(first.getRevision()))) {
+    while (!(isUntilValid
+        && previous.isEveryFactValid(first.getRevision())
+        && confirmEveryFactValid(client))) {
       Thread.sleep(interval);
       try {
         ClusterSummary current = new ClusterSummary(client.getNodeStatuses());
@@ -72,6 +76,24 @@ public final class StatusCommand extends ClientCommand {
       } catch (RetryableException e) {
         printDiagnostic("No node answers: " + e.getMessage());
       }
+    }
+  }
+
+  /**
+   * A status may come from a deposed leader. A listing follows a barrier and a leadership check.
+   */
+  private boolean confirmEveryFactValid(FactdClient client) {
+    try {
+      return !client
+          .listFacts(
+              ListFactsRequest.newBuilder()
+                  .addStatuses(FactStatus.FACT_STATUS_STALE)
+                  .addStatuses(FactStatus.FACT_STATUS_FAILED)
+                  .build())
+          .hasNext();
+    } catch (RetryableException e) {
+      printDiagnostic("Cannot confirm that every fact is VALID: " + e.getMessage());
+      return false;
     }
   }
 

@@ -37,6 +37,13 @@ class ClusterSummaryTest {
   }
 
   @Test
+  void nodeWithoutALayoutProvesNoFactValid() {
+    NodeReport report =
+        new NodeReport(NodeInfo.getDefaultInstance(), NodeStatus.getDefaultInstance(), null);
+    assertThat(new ClusterSummary(List.of(report)).isEveryFactValid(0)).isFalse();
+  }
+
+  @Test
   void commitCounterRestartsWithEachTerm() throws IOException {
     ClusterSummary previous = summarizeLeader(1, "commit_count: 100");
     assertThat(summarizeLeader(1, "commit_count: 130").countCommitsSince(previous)).isEqualTo(30);

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * the segment ids, then the versions.
  */
 public final class Closure {
-  static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
+  public static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
 
   private final byte[] bytes;
   private final int entryCount;

@@ -82,7 +82,10 @@ public final class FactRecord {
     tokenOffset = reader.getPosition();
   }
 
-  /** Makes the commit stale whatever the evidence table says. */
+  /**
+   * Makes the commit stale whatever the evidence table says. On a fact without a commit, the mark
+   * says that a run has failed, or has asked for an undefined input.
+   */
   public FactRecord withStaleMark() {
     byte[] marked = bytes.clone();
     marked[0] |= STALE_MARK_FLAG;

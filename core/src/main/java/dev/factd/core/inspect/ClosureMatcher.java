@@ -1,74 +1,73 @@
 package dev.factd.core.inspect;
 
 import dev.factd.core.fact.Closure;
-import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
+import dev.factd.core.table.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.LongPredicate;
 
-/** Tests whether commits depend on some keys. It remembers the results for shared segments. */
+/** Searches closures for an entry. It remembers the results for shared segments. */
 final class ClosureMatcher {
+  /** Tests an entry. {@code encodedVersion} is for {@link Closure#decodeVersion}. */
+  interface EntryPredicate {
+    boolean testEntry(long hash, long encodedVersion);
+  }
+
   private final SegmentStore segments;
-  private final LongPredicate isKeyHash;
-  private final ClosureBuilder builder = new ClosureBuilder();
+  private final EntryPredicate predicate;
   private final LongSet matchingSegmentIds = new LongOpenHashSet();
   private final LongSet otherSegmentIds = new LongOpenHashSet();
   private boolean isFound;
 
-  ClosureMatcher(SegmentStore segments, LongPredicate isKeyHash) {
+  ClosureMatcher(SegmentStore segments, EntryPredicate predicate) {
     this.segments = segments;
-    this.isKeyHash = isKeyHash;
+    this.predicate = predicate;
   }
 
-  /** Whether the record's last commit depends on one of the keys, which may be its own. */
-  boolean matchesCommit(FactRecord record) {
-    if (hasMatchingEntry(record.getListedClosure())) {
-      return true;
+  /** The result is UNKNOWN if no entry matches, and the shard has dropped one of the segments. */
+  Dependence matchClosure(Closure closure) {
+    if (hasMatchingEntry(closure)) {
+      return Dependence.DEPENDENT;
     }
-    record.addClosureTo(builder);
-    Closure closure = builder.takeClosure();
-    return hasMatchingEntry(closure) || hasMatchingSegment(closure);
+    return closure.getSegmentCount() == 0 ? Dependence.INDEPENDENT : matchSegments(closure);
   }
 
-  /**
-   * Checks a candidate of the reverse index. Only the index knows what an unsuccessful run read, so
-   * it is trusted for a fact without a value.
-   */
-  boolean matchesCandidate(FactRecord record) {
-    return !record.hasValue() || matchesCommit(record);
-  }
-
-  private boolean hasMatchingEntry(Closure closure) {
+  boolean hasMatchingEntry(Closure closure) {
+    ByteReader versions = closure.readVersions();
     for (int index = 0; index < closure.getEntryCount(); index++) {
-      if (isKeyHash.test(closure.getHash(index))) {
+      if (predicate.testEntry(closure.getHash(index), versions.readVarint())) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean hasMatchingSegment(Closure closure) {
+  private Dependence matchSegments(Closure closure) {
     LongSet visitedIds = new LongOpenHashSet();
     isFound = false;
-    segments.visitSegments(
-        closure,
-        id -> {
-          isFound |= matchingSegmentIds.contains(id);
-          return !isFound && !otherSegmentIds.contains(id) && visitedIds.add(id);
-        },
-        (id, encoding) -> {
-          if (hasMatchingEntry(new Closure(encoding, 0))) {
-            isFound = true;
-            matchingSegmentIds.add(id);
-          }
-        });
-    if (!isFound) {
-      otherSegmentIds.addAll(visitedIds);
-    } else if (closure.getSegmentCount() == 1) {
-      matchingSegmentIds.add(closure.getSegmentId(0));
+    boolean hasAllSegments =
+        segments.visitSegments(
+            closure,
+            id -> {
+              isFound |= matchingSegmentIds.contains(id);
+              return !isFound && !otherSegmentIds.contains(id) && visitedIds.add(id);
+            },
+            (id, encoding) -> {
+              if (hasMatchingEntry(new Closure(encoding, 0))) {
+                isFound = true;
+                matchingSegmentIds.add(id);
+              }
+            });
+    if (isFound) {
+      if (closure.getSegmentCount() == 1) {
+        matchingSegmentIds.add(closure.getSegmentId(0));
+      }
+      return Dependence.DEPENDENT;
     }
-    return isFound;
+    if (!hasAllSegments) {
+      return Dependence.UNKNOWN;
+    }
+    otherSegmentIds.addAll(visitedIds);
+    return Dependence.INDEPENDENT;
   }
 }

@@ -104,7 +104,9 @@ public final class FactInspector {
   public void receiveRequest(
       InspectionRequest request, Consumer<ShardReply.Builder> replier, Runnable onLeaderStop) {
     if (request.hasList()) {
-      replier.accept(ShardReply.newBuilder().setList(lister.listPage(request.getList())));
+      runAfterDefinitionChanges(
+          () -> replier.accept(ShardReply.newBuilder().setList(lister.listPage(request.getList()))),
+          onLeaderStop);
       return;
     }
     writes
@@ -213,12 +215,14 @@ public final class FactInspector {
     response.addAllTransitiveEvidence(evidenceKeys);
   }
 
-  /** Answers once every earlier write, delete and redefinition has applied to the shard. */
   public void scanFacts(
       ScanFactsRequest request, Consumer<ScanFactsResponse> onResponse, Runnable onLeaderStop) {
-    waitingScans.add(
-        new WaitingScan(
-            evidence.getRevision(), () -> onResponse.accept(describePage(request)), onLeaderStop));
+    runAfterDefinitionChanges(() -> onResponse.accept(describePage(request)), onLeaderStop);
+  }
+
+  /** Runs {@code action} once every earlier write, delete and redefinition has applied. */
+  private void runAfterDefinitionChanges(Runnable action, Runnable onLeaderStop) {
+    waitingScans.add(new WaitingScan(evidence.getRevision(), action, onLeaderStop));
     resumeScans();
   }
 

@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
 import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactGroups;
@@ -14,9 +15,10 @@ import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.RepairState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Answers one page of a listing from one shard. Cursors are hash tags. Runs on the shard loop. */
@@ -34,7 +36,8 @@ final class FactLister {
   private final LeaderLog log;
   private final RepairView repairs;
 
-  // The candidates of the last listing of dependents, as ascending unsigned tags.
+  // The candidates for the dependents of a key, as ascending unsigned tags. They serve a listing
+  // only if they were collected after it began, so each first page discards them.
   private long dependencyHash;
   private long[] dependentTags = {};
 
@@ -48,27 +51,32 @@ final class FactLister {
   ListFactsResponse listPage(ListFactsRequest request) {
     LongArrayList hashes = new LongArrayList();
     long keyHash = request.hasDependsOn() ? InputRef.of(request.getDependsOn()).getHash() : 0;
-    // Until a new leader has built its reverse index, every record is a candidate.
-    boolean usesIndex = keyHash != 0 && repairs.hasProcessedRevision(0);
+    if (request.getCursor() == 0 && keyHash == dependencyHash) {
+      dependencyHash = 0;
+    }
+    // While the leader builds its reverse index, every record is a candidate.
     long pageEnd =
-        usesIndex
+        keyHash != 0 && repairs.hasProcessedRevision(0)
             ? collectDependents(keyHash, request.getCursor(), hashes)
             : store.getTable().collectPage(request.getCursor(), CANDIDATE_COUNT, hashes);
     if (!matchesStatus(request, FactStatus.FACT_STATUS_VALID)
         && repairs.hasProcessedRevision(evidence.getRevision())) {
-      hashes.removeIf((long hash) -> repairs.findRepair(hash) == null);
+      if (!repairs.hasRepairs() && log.getPendingCount() == 0) {
+        return ListFactsResponse.getDefaultInstance();
+      }
+      // A repair ends when its commit is written, but the fact is STALE until that has applied.
+      hashes.removeIf((long hash) -> repairs.findRepair(hash) == null && !log.isPending(hash));
     }
-    ClosureMatcher matcher = new ClosureMatcher(store.getSegments(), hash -> hash == keyHash);
-    Predicate<FactRecord> filter =
-        record ->
-            record.getKeyText().startsWith(request.getPrefix())
-                && (request.getFunction().isEmpty()
-                    || request.getFunction().equals(record.getFunction()))
-                && record.getHash() != keyHash
-                && (keyHash == 0
-                    || (usesIndex
-                        ? matcher.matchesCandidate(record)
-                        : matcher.matchesCommit(record)));
+    DependencyMatcher matcher =
+        new DependencyMatcher(
+            store.getSegments(), repairs, hash -> hash == keyHash, (hash, _) -> hash == keyHash);
+    Function<FactRecord, Dependence> filter =
+        record -> {
+          if (!matchesNames(request, record) || record.getHash() == keyHash) {
+            return Dependence.INDEPENDENT;
+          }
+          return keyHash == 0 ? Dependence.DEPENDENT : matchDependent(matcher, record);
+        };
     ListFactsResponse.Builder page = ListFactsResponse.newBuilder();
     page.setNextCursor(
         Pages.visitPage(
@@ -80,16 +88,33 @@ final class FactLister {
         .build();
   }
 
+  private static boolean matchesNames(ListFactsRequest request, FactRecord record) {
+    return record.getKeyText().startsWith(request.getPrefix())
+        && (request.getFunction().isEmpty() || request.getFunction().equals(record.getFunction()));
+  }
+
+  /**
+   * A commit is the authority on a fact's dependencies. Only a fact that has none, and has had a
+   * settled run, is listed when the leader cannot tell.
+   */
+  private Dependence matchDependent(DependencyMatcher matcher, FactRecord record) {
+    Dependence dependence = matcher.matchFact(record);
+    FactRecord latest = log.isPending(record.getHash()) ? log.getLatest(record.getHash()) : null;
+    if (latest != null && !record.hasValue()) {
+      // The pending write has ended the task, and with it the record of its runs.
+      dependence = dependence.or(matcher.matchFact(latest));
+    }
+    return dependence == Dependence.UNKNOWN && (record.isCommitted() || !record.hasStaleMark())
+        ? Dependence.INDEPENDENT
+        : dependence;
+  }
+
   private long collectDependents(long keyHash, long cursor, LongArrayList output) {
-    if (cursor == 0 || keyHash != dependencyHash) {
+    if (keyHash != dependencyHash) {
       dependencyHash = keyHash;
-      dependentTags =
-          repairs
-              .findDependentTags(keyHash)
-              .intStream()
-              .mapToLong(Integer::toUnsignedLong)
-              .sorted()
-              .toArray();
+      IntArrayList tags = repairs.findDependentTags(keyHash);
+      repairs.copyRunHashes().forEach(hash -> tags.add(KeyHash.getTag(hash)));
+      dependentTags = tags.intStream().mapToLong(Integer::toUnsignedLong).sorted().toArray();
     }
     int index = Arrays.binarySearch(dependentTags, cursor);
     index = index < 0 ? -index - 1 : index;
@@ -113,17 +138,20 @@ final class FactLister {
   /** Returns the number of bytes that it added to {@code page}. */
   private int addFact(
       long hash,
-      Predicate<FactRecord> filter,
+      Function<FactRecord, Dependence> filter,
       ListFactsRequest request,
       ListFactsResponse.Builder page) {
     repairs.applyDefinitionChange(hash);
     FactRecord record = store.get(hash);
-    if (record == null
-        || (log.isPending(hash) && log.getLatest(hash) == null)
-        || !filter.test(record)) {
+    if (record == null || (log.isPending(hash) && log.getLatest(hash) == null)) {
       return 0;
     }
-    ListedFact fact = describeFact(record);
+    Dependence dependence = filter.apply(record);
+    if (dependence == Dependence.INDEPENDENT) {
+      return 0;
+    }
+    ListedFact fact =
+        describeFact(record).setIsDependenceUnknown(dependence == Dependence.UNKNOWN).build();
     if (!matchesStatus(request, fact.getStatus())) {
       return 0;
     }
@@ -131,14 +159,14 @@ final class FactLister {
     return fact.getSerializedSize();
   }
 
-  private ListedFact describeFact(FactRecord record) {
+  private ListedFact.Builder describeFact(FactRecord record) {
     ListedFact.Builder fact =
         ListedFact.newBuilder()
             .setKeyBytes(record.getKey())
             .setFunction(record.getFunction())
             .setVersion(record.getVersion());
     if (store.isCurrent(record)) {
-      return fact.setStatus(FactStatus.FACT_STATUS_VALID).build();
+      return fact.setStatus(FactStatus.FACT_STATUS_VALID);
     }
     fact.setStatus(FactStatus.FACT_STATUS_STALE).setRepairState(RepairState.REPAIR_STATE_QUEUED);
     RepairView.Repair repair = repairs.findRepair(record.getHash());
@@ -149,7 +177,7 @@ final class FactLister {
         fact.setStatus(FactStatus.FACT_STATUS_FAILED).setFailureMessage(repair.failure());
       }
     }
-    return fact.build();
+    return fact;
   }
 
   private static FactGroup createGroup(ListedFact fact) {

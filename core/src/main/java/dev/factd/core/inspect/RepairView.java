@@ -16,9 +16,14 @@ public interface RepairView {
    * @param waitsFor the input facts, worker, function or subscription that {@code state} refers to
    * @param attemptCount the unsuccessful attempts since an input last changed
    * @param failure null unless the fact is FAILED
+   * @param isSettled whether it is FAILED, or waits for a required input that is blocked
    */
   record Repair(
-      RepairState state, List<String> waitsFor, int attemptCount, @Nullable String failure) {}
+      RepairState state,
+      List<String> waitsFor,
+      int attemptCount,
+      @Nullable String failure,
+      boolean isSettled) {}
 
   /** Logs the root log's last redefinition or delete of the fact, if the shard has not yet. */
   void applyDefinitionChange(long factHash);
@@ -38,13 +43,21 @@ public interface RepairView {
   /** Returns null, at the cost of one hash table probe, if the fact has no repair. */
   @Nullable Repair findRepair(long factHash);
 
+  boolean hasRepairs();
+
   /** Returns a copy of the hashes of all facts that have a repair, in any order. */
   LongArrayList copyRepairHashes();
 
+  /** Returns what the runs of a fact without a value have read, including one that is under way. */
+  RunReads getRunReads(FactRecord record);
+
+  /** Returns the hashes of the facts that may have {@link #getRunReads reads}, with duplicates. */
+  LongArrayList copyRunHashes();
+
   /**
-   * Returns the {@link dev.factd.core.table.KeyHash#getTag tags} of the facts whose last commit or
-   * last failed run may depend on an evidence key or a fact key, directly or through other facts.
-   * The result may have duplicates and false positives.
+   * Returns the {@link dev.factd.core.table.KeyHash#getTag tags} of the facts whose last commit may
+   * depend on an evidence key or a fact key, directly or through other facts. The result may have
+   * duplicates and false positives.
    */
   IntArrayList findDependentTags(long keyHash);
 }

@@ -3,23 +3,26 @@ package dev.factd.core.inspect;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The keys that each recent revision changed, as one node saw them. Runs on the node loop. */
+/**
+ * The keys that the writes of each recent revision named, as one node saw them. Runs on the node
+ * loop.
+ */
 public final class RevisionHistory {
   private static final long MAX_BYTES = 16 << 20;
   private static final long ENTRY_OVERHEAD_BYTES = 64;
 
   @SuppressWarnings("ArrayRecordComponent") // The array is shared, and never modified.
-  private record Entry(long revision, long[] changedHashes) {
+  private record Entry(long revision, long[] writtenHashes) {
     long getByteCount() {
-      return ENTRY_OVERHEAD_BYTES + (long) Long.BYTES * changedHashes.length;
+      return ENTRY_OVERHEAD_BYTES + (long) Long.BYTES * writtenHashes.length;
     }
   }
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
 
-  public void addRevision(long revision, long[] changedHashes) {
-    entries.add(new Entry(revision, changedHashes));
+  public void addRevision(long revision, long[] writtenHashes) {
+    entries.add(new Entry(revision, writtenHashes));
     byteCount += entries.getLast().getByteCount();
     while (byteCount > MAX_BYTES) {
       byteCount -= entries.remove().getByteCount();
@@ -37,11 +40,11 @@ public final class RevisionHistory {
    * reports the index before its revision, so this takes the first revision at or after the
    * argument.
    */
-  public long @Nullable [] findChangedHashes(long revision) {
+  public long @Nullable [] findWrittenHashes(long revision) {
     Entry later = null;
     for (Entry entry : entries.reversed()) {
       if (entry.revision() <= revision) {
-        return (entry.revision() == revision || later == null ? entry : later).changedHashes();
+        return (entry.revision() == revision || later == null ? entry : later).writtenHashes();
       }
       later = entry;
     }

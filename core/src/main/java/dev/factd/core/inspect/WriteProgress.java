@@ -9,6 +9,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.RepairState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,30 +34,43 @@ final class WriteProgress {
 
   // For each candidate, the least time between two passes. It is about 20 times a candidate's cost.
   private static final long PASS_INTERVAL_NANOS = 2_000;
+  private static final ShardProgress SCANNING =
+      ShardProgress.newBuilder()
+          .setProgress(RepairProgress.newBuilder().setIsScanning(true))
+          .build();
 
   private final TermLoop loop;
   private final FactStore store;
   private final LeaderLog log;
   private final RepairView repairs;
   private final long revision;
-  private final LongPredicate isKeyHash;
-  private final ClosureMatcher matcher;
-
-  // Functions are not in the reverse index. Without it, every fact with a repair is a candidate.
-  private final boolean usesIndex;
+  private final WrittenKeys keys;
   private final LongArrayList unvisitedKeyHashes = new LongArrayList();
   private final IntOpenHashSet visitedTags = new IntOpenHashSet();
   private IntArrayList unvisitedTags = new IntArrayList();
+  // The candidates that do not come from the reverse index. The first pass reads all their records.
+  private final LongOpenHashSet unindexedHashes = new LongOpenHashSet();
   private LongArrayList uncheckedHashes = new LongArrayList();
-  private LongArrayList remainingHashes = new LongArrayList();
-  private LongSet failedHashes = new LongOpenHashSet();
-  private LongSet previousFailedHashes = new LongOpenHashSet();
-
-  // Not empty while a pass runs.
+  private Pass pass = new Pass();
+  private Pass previousPass = new Pass();
+  private boolean isPassUnfinished;
+  // Not empty while a step is queued.
   private final List<Consumer<ShardProgress>> callbacks = new ArrayList<>();
   private @Nullable RepairProgress progress;
   private long passEndNanos;
   private long changedNanos;
+
+  /** The candidates that a pass has kept. */
+  private static final class Pass {
+    final LongArrayList remainingHashes = new LongArrayList();
+    final LongSet failedHashes = new LongOpenHashSet();
+    // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
+    final LongSet undeterminedHashes = new LongOpenHashSet();
+
+    int getStaleCount() {
+      return remainingHashes.size() - failedHashes.size() - undeterminedHashes.size();
+    }
+  }
 
   WriteProgress(
       ProgressQuery query,
@@ -71,17 +84,9 @@ final class WriteProgress {
     this.log = log;
     this.repairs = repairs;
     revision = query.getRevision();
-    LongSet keyHashes = new LongOpenHashSet(query.getKeyHashesList());
-    isKeyHash =
-        query.getAreKeysUnknown()
-            ? hash -> evidence.getVersion(hash) >= revision
-            : keyHashes::contains;
-    matcher = new ClosureMatcher(store.getSegments(), isKeyHash);
-    usesIndex =
-        !query.getAreKeysUnknown()
-            && keyHashes.longStream().noneMatch(hash -> KeyHash.getKind(hash) == KeyHash.FUNCTION);
-    if (usesIndex) {
-      unvisitedKeyHashes.addAll(keyHashes);
+    keys = new WrittenKeys(query, evidence, store.getSegments(), repairs);
+    if (keys.areIndexed()) {
+      unvisitedKeyHashes.addAll(query.getKeyHashesList());
     }
   }
 
@@ -90,22 +95,34 @@ final class WriteProgress {
     if (!callbacks.isEmpty()) {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
-      callback.accept(
-          ShardProgress.newBuilder()
-              .setProgress(RepairProgress.newBuilder().setIsScanning(true))
-              .build());
+      callback.accept(SCANNING);
     } else if (progress != null
-        && loop.getNanoTime() - passEndNanos < PASS_INTERVAL_NANOS * remainingHashes.size()) {
+        && loop.getNanoTime() - passEndNanos < PASS_INTERVAL_NANOS * pass.remainingHashes.size()) {
       callback.accept(createReply(progress));
     } else {
       callbacks.add(callback);
-      uncheckedHashes =
-          progress == null && !usesIndex ? repairs.copyRepairHashes() : remainingHashes;
-      remainingHashes = new LongArrayList();
-      previousFailedHashes = failedHashes;
-      failedHashes = new LongOpenHashSet();
+      if (!isPassUnfinished) {
+        startPass();
+      }
       runStep();
     }
+  }
+
+  private void startPass() {
+    isPassUnfinished = true;
+    previousPass = pass;
+    pass = new Pass();
+    if (progress != null) {
+      uncheckedHashes = previousPass.remainingHashes;
+      return;
+    }
+    unindexedHashes.addAll(
+        keys.areIndexed() ? repairs.copyRunHashes() : repairs.copyRepairHashes());
+    unvisitedKeyHashes
+        .longStream()
+        .filter(hash -> KeyHash.getKind(hash) == KeyHash.FACT)
+        .forEach(unindexedHashes::add);
+    uncheckedHashes = new LongArrayList(unindexedHashes);
   }
 
   private void runStep() {
@@ -116,76 +133,89 @@ final class WriteProgress {
         int tag = unvisitedTags.popInt();
         if (visitedTags.add(tag)) {
           store.getTable().collectByTag(tag, uncheckedHashes);
+          uncheckedHashes.removeIf((long hash) -> unindexedHashes.contains(hash));
         }
-      } else if (!unvisitedKeyHashes.isEmpty()) {
-        visitKey(unvisitedKeyHashes.popLong());
-      } else {
+      } else if (unvisitedKeyHashes.isEmpty()) {
         finishPass();
+        return;
+      } else if (repairs.hasProcessedRevision(0)) {
+        unvisitedTags = repairs.findDependentTags(unvisitedKeyHashes.popLong());
+      } else {
+        // A scan has cleared the index since the last step. A later call continues the pass.
+        runCallbacks(SCANNING);
         return;
       }
     }
     loop.execute(this::runStep);
   }
 
-  private void visitKey(long keyHash) {
-    unvisitedTags = repairs.findDependentTags(keyHash);
-    if (KeyHash.getKind(keyHash) == KeyHash.FACT && visitedTags.add(KeyHash.getTag(keyHash))) {
-      uncheckedHashes.add(keyHash);
-    }
-  }
-
   private void checkCandidate(long hash) {
     RepairView.Repair repair = repairs.findRepair(hash);
-    if (repair == null) {
+    Dependence dependence = repair == null ? Dependence.INDEPENDENT : matchCandidate(hash, repair);
+    if (repair == null || dependence == Dependence.INDEPENDENT) {
       return;
     }
-    boolean isFailed = repair.failure() != null;
-    boolean mustReadRecord =
-        (progress == null && !usesIndex)
-            || (isFailed ? !previousFailedHashes.contains(hash) : getStaleCount() < EXACT_COUNT);
-    if (!mustReadRecord || isAffected(log.getLatest(hash))) {
-      remainingHashes.add(hash);
-      if (isFailed) {
-        failedHashes.add(hash);
-      }
+    pass.remainingHashes.add(hash);
+    if (dependence == Dependence.DEPENDENT && repair.failure() != null) {
+      pass.failedHashes.add(hash);
+    } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
+      pass.undeterminedHashes.add(hash);
     }
   }
 
-  private int getStaleCount() {
-    return remainingHashes.size() - failedHashes.size();
-  }
-
-  /** A commit that reflects the write counts as its repair, even if a later write made it stale. */
-  private boolean isAffected(@Nullable FactRecord record) {
-    return record != null
-        && record.getValidatedRevision() < revision
-        && ((usesIndex ? matcher.matchesCandidate(record) : matcher.matchesCommit(record))
-            || isKeyHash.test(record.getHash())
-            || isKeyHash.test(KeyHash.of(KeyHash.FUNCTION, record.getFunction())));
+  private Dependence matchCandidate(long hash, RepairView.Repair repair) {
+    if (repair.isSettled() && previousPass.undeterminedHashes.contains(hash)) {
+      return Dependence.UNKNOWN;
+    }
+    if (repair.failure() != null
+        ? previousPass.failedHashes.contains(hash)
+        : pass.getStaleCount() >= EXACT_COUNT && !unindexedHashes.contains(hash)) {
+      return Dependence.DEPENDENT;
+    }
+    FactRecord record = log.getLatest(hash);
+    if (record == null) {
+      return Dependence.INDEPENDENT;
+    }
+    Dependence dependence = keys.matchUnrepairedFact(record);
+    // Such a fact has no result that could depend on a key, and none is on its way.
+    boolean cannotStart =
+        !record.isCommitted()
+            && !record.hasStaleMark()
+            && repair.state() == RepairState.REPAIR_STATE_NO_WORKER;
+    return dependence == Dependence.UNKNOWN && cannotStart ? Dependence.INDEPENDENT : dependence;
   }
 
   private void finishPass() {
+    isPassUnfinished = false;
+    previousPass = new Pass();
     visitedTags.clear();
     visitedTags.trim();
     unvisitedTags.trim();
+    unindexedHashes.clear();
+    unindexedHashes.trim();
     RepairProgress next =
         RepairProgress.newBuilder()
-            .setStaleCount(getStaleCount())
-            .setFailedCount(failedHashes.size())
+            .setStaleCount(pass.getStaleCount())
+            .setFailedCount(pass.failedHashes.size())
             .build();
     passEndNanos = loop.getNanoTime();
     if (!Objects.equals(next, progress)) {
       changedNanos = passEndNanos;
     }
     progress = next;
+    runCallbacks(createReply(next));
+  }
+
+  private void runCallbacks(ShardProgress reply) {
     List<Consumer<ShardProgress>> waiting = List.copyOf(callbacks);
     callbacks.clear();
-    waiting.forEach(callback -> callback.accept(createReply(next)));
+    waiting.forEach(callback -> callback.accept(reply));
   }
 
   private ShardProgress createReply(RepairProgress counts) {
     return ShardProgress.newBuilder()
         .setProgress(counts)
+        .setHasUndeterminedFacts(!pass.undeterminedHashes.isEmpty())
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

@@ -137,7 +137,7 @@ final class InspectionCalls {
     Requests.checkLimit("revision", request.getRevision(), member.getEvidence().getRevision());
     long[] hashes =
         request.getKeysCount() == 0
-            ? member.revisions.findChangedHashes(request.getRevision())
+            ? member.revisions.findWrittenHashes(request.getRevision())
             : request.getKeysList().stream()
                 .mapToLong(key -> KeyHash.of(key.getKindValue(), key.getKey()))
                 .toArray();
@@ -176,7 +176,8 @@ final class InspectionCalls {
     boolean hasStaleFacts = total.getIsScanning() || total.getStaleCount() > 0;
     total.setIsDone(
         !hasStaleFacts
-            && (total.getFailedCount() == 0
+            && ((total.getFailedCount() == 0
+                    && parts.stream().noneMatch(ShardProgress::getHasUndeterminedFacts))
                 || parts.stream()
                     .allMatch(part -> part.getUnchangedNanos() >= FAILURE_DEBOUNCE_NANOS)));
     long elapsedNanos = member.loop.getNanoTime() - wait.startNanos();

@@ -263,9 +263,9 @@ final class Member implements ShardHost, RootListener {
   }
 
   @Override
-  public void onRevision(long revision, long[] changedHashes) {
+  public void onRevision(long revision, long[] changedHashes, long[] writtenHashes) {
     shards.runOnLeaders(leader -> leader.getRepairs().onRevision(revision, changedHashes));
-    revisions.addRevision(revision, changedHashes);
+    revisions.addRevision(revision, writtenHashes);
   }
 
   @Override

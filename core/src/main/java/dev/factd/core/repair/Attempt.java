@@ -4,15 +4,10 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.repair.worker.Offer;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the last unsuccessful run of a task read. Its outcome holds until the closure changes. */
 final class Attempt {
-  private static final int MAX_KEY_HASH_COUNT = 256;
-
   Closure closure;
 
   /** Input facts that the run asked for while they were not VALID. */
@@ -37,20 +32,7 @@ final class Attempt {
 
   int unansweredProbeCount;
 
-  /** The keys that the failed runs of a required input read. */
-  List<Long> inheritedKeyHashes = List.of();
-
   Attempt(Closure closure) {
     this.closure = closure;
-  }
-
-  /** Returns a bounded number of the keys on which the failure depends, inherited ones first. */
-  List<Long> collectKeyHashes() {
-    return Stream.concat(
-            inheritedKeyHashes.stream(),
-            IntStream.range(0, closure.getEntryCount()).mapToObj(closure::getHash))
-        .distinct()
-        .limit(MAX_KEY_HASH_COUNT)
-        .toList();
   }
 }

@@ -61,8 +61,8 @@ final class InputWaits {
       String inherited = blocker == null ? null : blocker.getFailure();
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
-      if (blocker != null && inherited != null) {
-        tasks.indexInheritedKeys(task, attempt, blocker.getFailureKeyHashes());
+      if (blocker != null && blocker.isBlocked()) {
+        tasks.recordBlockedRun(task, attempt, blocker);
       }
     }
     if (blocker != null) {

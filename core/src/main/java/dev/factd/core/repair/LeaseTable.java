@@ -116,9 +116,14 @@ final class LeaseTable {
     tasks.setState(task, Task.State.LEASED);
   }
 
+  /** Returns the lease of a LEASED task. */
+  ActiveLease getLease(Task task) {
+    return leases.get(task.leaseCounter);
+  }
+
   /** Returns the worker of a LEASED task. */
   WorkerSession getWorker(Task task) {
-    return leases.get(task.leaseCounter).offer.getSession();
+    return getLease(task).offer.getSession();
   }
 
   /** Asks the worker to run the task's lease ahead of those that it has prefetched. */
@@ -145,6 +150,7 @@ final class LeaseTable {
     lease.addAttachedBytes(-lease.attachedBytes);
     lease.refusePendingRead(cause == null ? Outcome.OUTCOME_TOKEN_SUPERSEDED : cause);
     if (cause != null) {
+      tasks.recordUnsettledRun(lease.task, lease.computation);
       endedLeases.put(lease.counter, cause);
       if (endedLeases.size() > MAX_ENDED_COUNT) {
         endedLeases.removeFirst();

@@ -47,7 +47,10 @@ final class RepairDescriber {
       waitsFor.add(task.function.getName() + " version " + task.function.getVersion());
     }
     int attemptCount = task.attempt == null ? 0 : task.attempt.count;
-    return new RepairView.Repair(state, waitsFor, attemptCount, task.getFailure());
+    boolean isSettled =
+        task.getFailure() != null
+            || (task.inputWait != null && task.inputWait.getBlocker().isBlocked());
+    return new RepairView.Repair(state, waitsFor, attemptCount, task.getFailure(), isSettled);
   }
 
   static void addFunctions(

@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.inspect.RepairView;
+import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
@@ -38,6 +39,7 @@ public final class ShardRepairs {
   private final DependencyIndex index;
   private final CauseTable causes;
   private final WorkerPool workers;
+  private final RunHistory runs;
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final Definitions definitions;
@@ -64,7 +66,8 @@ public final class ShardRepairs {
     index = new DependencyIndex(term);
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
-    tasks = new TaskTable(term, causes, queue, workers, index, callbacks);
+    runs = new RunHistory(term);
+    tasks = new TaskTable(term, causes, queue, workers, index, runs, callbacks);
     leases = new LeaseTable(term, tasks, workers, crashBackoff);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
@@ -322,6 +325,32 @@ public final class ShardRepairs {
     return functionCount;
   }
 
+  public boolean hasTasks() {
+    return !tasks.getAll().isEmpty();
+  }
+
+  /** See {@link RepairView#getRunReads}. */
+  public RunReads getRunReads(FactRecord record) {
+    Task task = tasks.get(record.getHash());
+    if (task == null) {
+      return finder.isScanning() ? RunReads.LOST : RunReads.NONE;
+    }
+    return task.state == Task.State.LEASED
+        ? runs.getReads(leases.getLease(task))
+        : runs.getReads(task.hash);
+  }
+
+  /** See {@link RepairView#copyRunHashes}. */
+  public LongArrayList copyRunHashes() {
+    LongArrayList hashes = runs.copyHashes();
+    for (ActiveLease lease : leases.copyAll()) {
+      if (lease.task.record == null || !lease.task.record.hasValue()) {
+        hashes.add(lease.task.hash);
+      }
+    }
+    return hashes;
+  }
+
   public LongArrayList copyRepairHashes() {
     return tasks.copyHashes();
   }
@@ -336,7 +365,8 @@ public final class ShardRepairs {
     status
         .setStaleCount(
             tasks.getAll().size() + term.log().countPending(hash -> tasks.get(hash) == null))
-        .setIsScanning(finder.isScanning())
+        // No leader counts the facts that a split has frozen.
+        .setIsScanning(finder.isScanning() || term.store().getSplitState().isHandingOff())
         .setScannedRevision(finder.getProcessedRevision())
         .setLeaseCount(leases.getCount())
         .setCutoffCount(starter.getCutoffCount())

@@ -12,6 +12,7 @@ import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.InputPublisher;
+import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.WorkerPool;
@@ -24,7 +25,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +60,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private final TaskQueue queue;
   private final WorkerPool workers;
   private final DependencyIndex index;
+  private final RunHistory runs;
   private final Listener listener;
   private final TaskTimers timers;
   // Oldest first.
@@ -76,12 +77,14 @@ final class TaskTable implements InputPublisher.Repairs {
       TaskQueue queue,
       WorkerPool workers,
       DependencyIndex index,
+      RunHistory runs,
       Listener listener) {
     this.term = term;
     this.causes = causes;
     this.queue = queue;
     this.workers = workers;
     this.index = index;
+    this.runs = runs;
     this.listener = listener;
     this.timers = new TaskTimers(term.loop());
   }
@@ -121,6 +124,9 @@ final class TaskTable implements InputPublisher.Repairs {
     FunctionState function = workers.getFunction(record.getFunction());
     Task task = new Task(record, function, cause, term.loop().getNanoTime());
     tasks.put(task.hash, task);
+    if (suspectHash != StaleFinder.DEFINITION_KEY) {
+      runs.addInheritedFact(record);
+    }
     function.addStaleCount(1);
     cause.taskCount++;
     cause.recordLevelTime(task.getDepth(), estimateRepairNanos(task));
@@ -167,6 +173,7 @@ final class TaskTable implements InputPublisher.Repairs {
     task.function.addStaleCount(-1);
     task.cause.taskCount--;
     tasks.remove(task.hash);
+    runs.removeFact(task.hash);
   }
 
   void setState(Task task, Task.State next) {
@@ -265,9 +272,9 @@ final class TaskTable implements InputPublisher.Repairs {
       String prefix =
           attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
-      update.addAllFailureKeyHashes(attempt.collectKeyHashes());
+      runs.describeReads(task.hash, update);
     } else if (!task.isActive || (task.history != null && task.history.supersededCount > 1)) {
-      update.setStatus(InputStatus.INPUT_STATUS_BLOCKED);
+      runs.describeReads(task.hash, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
     }
   }
 
@@ -290,17 +297,20 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
     task.attempt = attempt;
+    runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);
     return attempt;
   }
 
-  /**
-   * Makes the task a dependent of the keys that a failed input read, although no closure says so.
-   */
-  void indexInheritedKeys(Task task, Attempt attempt, List<Long> keyHashes) {
-    if (!keyHashes.equals(attempt.inheritedKeyHashes)) {
-      index.removeInheritedKeys(task.hash, attempt.inheritedKeyHashes);
-      attempt.inheritedKeyHashes = index.addInheritedKeys(task.hash, keyHashes);
+  /** The task's lease has ended without a commit. */
+  void recordUnsettledRun(Task task, Computation computation) {
+    runs.recordUnsettledRun(task, computation);
+  }
+
+  /** The task's last run asked for {@code blocker}, which is FAILED, undefined or blocked. */
+  void recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
+    if (runs.recordBlockedRun(task, attempt, blocker)) {
+      listener.onStatusChange(task.hash);
     }
   }
 
@@ -309,7 +319,6 @@ final class TaskTable implements InputPublisher.Repairs {
     Task task = tasks.get(hash);
     if (task != null && task.attempt != null) {
       index.indexFact(hash, null, task.attempt.closure);
-      index.restoreInheritedKeys(hash, task.attempt.inheritedKeyHashes);
     }
   }
 
@@ -326,7 +335,6 @@ final class TaskTable implements InputPublisher.Repairs {
   private void dropAttempt(Task task) {
     if (task.attempt != null) {
       index.indexFact(task.hash, task.attempt.closure, null);
-      index.removeInheritedKeys(task.hash, task.attempt.inheritedKeyHashes);
       setFailure(task, null);
       task.attempt = null;
     }
@@ -338,6 +346,9 @@ final class TaskTable implements InputPublisher.Repairs {
     if (attempt != null && !Objects.equals(failure, attempt.failure)) {
       task.function.addFailedCount((failure == null ? 0 : 1) - (attempt.failure == null ? 0 : 1));
       attempt.failure = failure;
+      if (failure != null) {
+        runs.recordFailure(task, attempt);
+      }
       long revision = term.evidence().getRevision();
       // The fact may be deleted at this revision. A change of its key ends the attempt in any case.
       if (failure != null

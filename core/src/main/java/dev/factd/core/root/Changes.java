@@ -1,8 +1,14 @@
 package dev.factd.core.root;
 
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 
 /** Hashes the key that a change writes. */
 final class Changes {
@@ -15,6 +21,23 @@ final class Changes {
     return change.hasSetHoldPolicy()
         ? KeyHash.of(KeyHash.FUNCTION, ChangeKeys.getKey(change))
         : getHash(change);
+  }
+
+  /**
+   * Returns the keys that the entry's applied writes name. {@code responses} is parallel to them.
+   */
+  static long[] collectWrittenHashes(RootEntry entry, List<WriteResponse> responses) {
+    LongSet hashes = new LongOpenHashSet();
+    for (int index = 0; index < responses.size(); index++) {
+      if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
+        for (Change change : entry.getWrites(index).getRequest().getChangesList()) {
+          if (!change.hasSetHoldPolicy()) {
+            hashes.add(getHash(change));
+          }
+        }
+      }
+    }
+    return hashes.toLongArray();
   }
 
   static long getHash(Change change) {

@@ -227,7 +227,10 @@ public final class RootReplica implements StateMachine {
   private void applyStable(long revision, RootEntry entry) {
     boolean isLayoutChange = state.isLayoutChange(entry);
     RootState.Applied applied = state.applyEntry(revision, entry);
-    listener.onRevision(revision, applied.changedHashes().toLongArray());
+    listener.onRevision(
+        revision,
+        applied.changedHashes().toLongArray(),
+        Changes.collectWrittenHashes(entry, applied.responses()));
     if (isLayoutChange) {
       barrier.restartForNewVoters();
       listener.onLayoutChange(state.layout);

@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.inspect.RepairView;
+import dev.factd.core.inspect.RunReads;
 import dev.factd.core.lookup.RepairEngine;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.protocol.LookupResult;
@@ -65,8 +66,23 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public boolean hasRepairs() {
+    return leader.repairs.hasTasks();
+  }
+
+  @Override
   public LongArrayList copyRepairHashes() {
     return leader.repairs.copyRepairHashes();
+  }
+
+  @Override
+  public RunReads getRunReads(FactRecord record) {
+    return leader.repairs.getRunReads(record);
+  }
+
+  @Override
+  public LongArrayList copyRunHashes() {
+    return leader.repairs.copyRunHashes();
   }
 
   @Override

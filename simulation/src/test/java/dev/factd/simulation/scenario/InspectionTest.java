@@ -3,17 +3,18 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.simulation.scenario.Inspections.listAll;
+import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.setVersion;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactStatus;
-import dev.factd.protocol.FunctionVersion;
-import dev.factd.protocol.InputKey;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
@@ -21,7 +22,6 @@ import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.StaleCause;
-import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -53,48 +53,11 @@ class InspectionTest {
     return context;
   }
 
-  private static RepairProgress waitForRepairs(TestCluster context, long revision, int waitMillis) {
-    WaitForRepairsRequest request =
-        WaitForRepairsRequest.newBuilder().setRevision(revision).setWaitMs(waitMillis).build();
-    return context.waitFor(context.getApi(1).waitForRepairs(request, Cancellation.NONE));
-  }
-
   private static void assertOutcome(
       TestCluster context, Change change, int failedCount, FactStatus status) {
     assertThat(waitForRepairs(context, context.writeChange(change).getRevision(), 10_000))
         .isEqualTo(RepairProgress.newBuilder().setIsDone(true).setFailedCount(failedCount).build());
     assertThat(context.lookupFact(0, "quote").getStatus()).isEqualTo(status);
-  }
-
-  private static ListFactsResponse listAll(TestCluster context, ListFactsRequest.Builder request) {
-    ListFactsResponse.Builder all = ListFactsResponse.newBuilder();
-    do {
-      ListFactsResponse page = context.waitFor(context.getApi(0).listFacts(request.build()));
-      all.mergeFrom(page);
-      request.setCursor(page.getNextCursor());
-    } while (request.getCursor() != 0);
-    return all.build();
-  }
-
-  private static List<String> listDependents(TestCluster context, KeyKind kind, String key) {
-    return listAll(
-            context,
-            ListFactsRequest.newBuilder()
-                .setDependsOn(InputKey.newBuilder().setKind(kind).setKey(key)))
-        .getFactsList()
-        .stream()
-        .map(ListedFact::getKey)
-        .toList();
-  }
-
-  private static Change setVersion(String function, int version, boolean requiresWorker) {
-    return Change.newBuilder()
-        .setSetFunctionVersion(
-            FunctionVersion.newBuilder()
-                .setFunction(function)
-                .setVersion(version)
-                .setRequireWorker(requiresWorker))
-        .build();
   }
 
   @SeededTest

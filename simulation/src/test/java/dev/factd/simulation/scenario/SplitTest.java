@@ -105,6 +105,17 @@ class SplitTest {
   }
 
   @SeededTest
+  void staleCountIsALowerBoundWhileFactsAreFrozen(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      defineMovedFact(context);
+      freezeAndStallChild(context);
+      context.runFor(500);
+
+      assertThat(context.getStatus(SHARD_LEADER).getShards(0).getLeader().getIsScanning()).isTrue();
+    }
+  }
+
+  @SeededTest
   void tombstoneOutlivesTheFreezeOfItsDependent(long seed) {
     try (TestCluster context =
         new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {

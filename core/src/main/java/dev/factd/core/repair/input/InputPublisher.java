@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ public final class InputPublisher {
     InputRequest request;
     InputStatus sentStatus = InputStatus.INPUT_STATUS_PENDING;
     String sentFailure = "";
+    int sentReadsHashCode;
     @Nullable SegmentTransfer transfer;
 
     Subscription(Reader reader, InputRequest request) {
@@ -240,11 +242,20 @@ public final class InputPublisher {
 
   /** Sends {@code update} unless the reader knows it. Returns false: the subscription goes on. */
   private static boolean sendStatus(Subscription subscription, InputUpdate.Builder update) {
+    int readsHashCode =
+        update.getReadKeyHashesCount() == 0 && !update.getAreReadKeysTruncated()
+            ? 0
+            : Objects.hash(update.getReadKeyHashesList(), update.getAreReadKeysTruncated());
     if (update.getStatus() != subscription.sentStatus
-        || !update.getFailureMessage().equals(subscription.sentFailure)) {
+        || !update.getFailureMessage().equals(subscription.sentFailure)
+        || readsHashCode != subscription.sentReadsHashCode) {
+      subscription.sentReadsHashCode = readsHashCode;
       subscription.sentStatus = update.getStatus();
       subscription.sentFailure = update.getFailureMessage();
-      int byteCount = update.getKey().size() + subscription.sentFailure.length();
+      int byteCount =
+          update.getKey().size()
+              + subscription.sentFailure.length()
+              + Long.BYTES * update.getReadKeyHashesCount();
       subscription.reader.channel.getBuilder(byteCount).addUpdates(update);
     }
     return false;

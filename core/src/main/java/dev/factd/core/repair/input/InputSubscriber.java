@@ -142,7 +142,8 @@ public final class InputSubscriber {
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
     input.status = update.getStatus();
     input.failure = update.getFailureMessage();
-    input.failureKeyHashes = update.getFailureKeyHashesList();
+    input.readKeyHashes = update.getReadKeyHashesList();
+    input.areReadKeysTruncated = update.getAreReadKeysTruncated();
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
       byte[] encoding = update.getRecord().toByteArray();

@@ -20,7 +20,8 @@ public final class RequestedInput {
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   String failure = "";
-  List<Long> failureKeyHashes = List.of();
+  List<Long> readKeyHashes = List.of();
+  boolean areReadKeysTruncated;
 
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
@@ -54,8 +55,13 @@ public final class RequestedInput {
     return status == InputStatus.INPUT_STATUS_FAILED ? failure : null;
   }
 
-  public List<Long> getFailureKeyHashes() {
-    return failureKeyHashes;
+  /** Returns the keys that the last settled run of a FAILED or blocked input read. */
+  public List<Long> getReadKeyHashes() {
+    return readKeyHashes;
+  }
+
+  public boolean areReadKeysTruncated() {
+    return areReadKeysTruncated;
   }
 
   /** Whether a commit has arrived, which ends the request. */

@@ -1,0 +1,14 @@
+package dev.factd.core.inspect;
+
+/** Whether a fact depends on a set of keys. */
+enum Dependence {
+  INDEPENDENT,
+  /** The leader lacks a part of what the fact's runs have read, or of what a write named. */
+  UNKNOWN,
+  DEPENDENT;
+
+  /** Returns the dependence of a fact that has both this one's reads and {@code other}'s. */
+  Dependence or(Dependence other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}

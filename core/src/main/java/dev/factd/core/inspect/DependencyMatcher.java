@@ -1,0 +1,58 @@
+package dev.factd.core.inspect;
+
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.SegmentStore;
+import java.util.function.LongPredicate;
+
+/**
+ * Decides whether a fact depends on a set of keys, for waits and listings. A fact depends on what
+ * its last commit read and, while it has no value, on what its unsuccessful runs read. The reverse
+ * index only supplies candidates.
+ */
+final class DependencyMatcher {
+  private final RepairView repairs;
+  private final LongPredicate isKeyHash;
+  private final ClosureMatcher commitMatcher;
+  private final ClosureMatcher runMatcher;
+  private final ClosureBuilder builder = new ClosureBuilder();
+
+  /** A commit matches by {@code commitPredicate}, which also gets the version that it read. */
+  DependencyMatcher(
+      SegmentStore segments,
+      RepairView repairs,
+      LongPredicate isKeyHash,
+      ClosureMatcher.EntryPredicate commitPredicate) {
+    this.repairs = repairs;
+    this.isKeyHash = isKeyHash;
+    commitMatcher = new ClosureMatcher(segments, commitPredicate);
+    runMatcher = new ClosureMatcher(segments, (hash, _) -> isKeyHash.test(hash));
+  }
+
+  /** The fact's own key and function are among the keys that it depends on. */
+  Dependence matchFact(FactRecord record) {
+    Dependence dependence = matchCommit(record);
+    return dependence == Dependence.DEPENDENT || record.hasValue()
+        ? dependence
+        : dependence.or(matchRuns(repairs.getRunReads(record)));
+  }
+
+  private Dependence matchCommit(FactRecord record) {
+    if (!record.isCommitted()) {
+      return Dependence.INDEPENDENT;
+    }
+    return commitMatcher.hasMatchingEntry(record.getListedClosure())
+        ? Dependence.DEPENDENT
+        : commitMatcher.matchClosure(builder.expandClosure(record));
+  }
+
+  private Dependence matchRuns(RunReads reads) {
+    if (reads.requiredInputs().longStream().anyMatch(isKeyHash)
+        || reads.inheritedKeyHashes().stream().anyMatch(isKeyHash::test)) {
+      return Dependence.DEPENDENT;
+    }
+    return (reads.isTruncated() || reads.isLost() ? Dependence.UNKNOWN : Dependence.INDEPENDENT)
+        .or(runMatcher.matchClosure(reads.settledClosure()))
+        .or(runMatcher.matchClosure(reads.laterClosure()));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.factd.core.repair;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.inspect.RunReads;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.InputUpdate;
+import dev.factd.protocol.Limits;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+
+/**
+ * Remembers what the runs of each fact without a value have read, for waits and listings. Unlike an
+ * {@link Attempt}, an entry outlasts a change of those keys. It ends with the fact's task.
+ */
+final class RunHistory {
+  private static final int MAX_INHERITED_KEY_COUNT = 256;
+  private static final int MAX_LATER_CLOSURE_SIZE = 2 * Limits.MAX_DIRECT_INPUT_COUNT;
+
+  private final LeaderTerm term;
+  private final Long2ObjectOpenHashMap<RunReads> readsByHash = new Long2ObjectOpenHashMap<>();
+  // All readers of one failed input share its list.
+  private final Interner<List<Long>> keyLists = Interners.newWeakInterner();
+  private final ClosureBuilder builder = new ClosureBuilder();
+
+  RunHistory(LeaderTerm term) {
+    this.term = term;
+    readsByHash.defaultReturnValue(RunReads.NONE);
+  }
+
+  RunReads getReads(long hash) {
+    return readsByHash.get(hash);
+  }
+
+  /** Returns the reads of {@code lease}'s fact, with what the lease has received so far. */
+  RunReads getReads(ActiveLease lease) {
+    lease.computation.addTo(builder);
+    return mergeLaterRun(lease.task.hash);
+  }
+
+  LongArrayList copyHashes() {
+    return new LongArrayList(readsByHash.keySet());
+  }
+
+  /** Call for the task of a definition that this leader did not write. */
+  void addInheritedFact(FactRecord record) {
+    if (!record.hasValue()) {
+      readsByHash.put(record.getHash(), RunReads.LOST);
+    }
+  }
+
+  void removeFact(long hash) {
+    readsByHash.remove(hash);
+  }
+
+  void recordUnsettledRun(Task task, Computation computation) {
+    if (lacksValue(task)) {
+      computation.addTo(builder);
+      readsByHash.put(task.hash, mergeLaterRun(task.hash));
+    }
+  }
+
+  /** The last run asked for these input facts while they were not VALID. */
+  void recordRequiredInputs(Task task, LongSet requiredInputs) {
+    if (!requiredInputs.isEmpty() && lacksValue(task)) {
+      requiredInputs.forEach(hash -> builder.addEntry(hash, 0));
+      readsByHash.put(task.hash, mergeLaterRun(task.hash));
+    }
+  }
+
+  private boolean lacksValue(Task task) {
+    FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);
+    return record != null && !record.hasValue();
+  }
+
+  private RunReads mergeLaterRun(long hash) {
+    RunReads reads = readsByHash.get(hash);
+    builder.addClosure(reads.laterClosure());
+    boolean isTooLarge = builder.getSize() > MAX_LATER_CLOSURE_SIZE;
+    Closure closure = builder.takeClosure();
+    return reads.withLaterClosure(isTooLarge ? Closure.EMPTY : closure, isTooLarge);
+  }
+
+  /** If the failure is an input's, {@link #recordBlockedRun} follows. */
+  void recordFailure(Task task, Attempt attempt) {
+    RunReads previous = readsByHash.get(task.hash);
+    boolean hasInput = !attempt.requiredInputs.isEmpty();
+    recordSettledRun(
+        task,
+        attempt,
+        hasInput ? previous.inheritedKeyHashes() : List.of(),
+        hasInput && previous.isTruncated());
+    logSettledRun(task);
+  }
+
+  /** Returns whether the keys that the fact passes on to its own readers may have changed. */
+  boolean recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
+    RunReads previous = readsByHash.get(task.hash);
+    recordSettledRun(task, attempt, blocker.getReadKeyHashes(), blocker.areReadKeysTruncated());
+    if (blocker.getStatus() == InputStatus.INPUT_STATUS_UNDEFINED) {
+      logSettledRun(task);
+    }
+    return !previous.equals(readsByHash.get(task.hash));
+  }
+
+  private void recordSettledRun(
+      Task task, Attempt attempt, List<Long> inheritedKeyHashes, boolean isTruncated) {
+    readsByHash.put(
+        task.hash,
+        new RunReads(
+            attempt.closure,
+            attempt.requiredInputs,
+            keyLists.intern(inheritedKeyHashes),
+            isTruncated,
+            Closure.EMPTY,
+            false));
+  }
+
+  /** Logs that a fact without a commit has had a settled run, which tells later leaders. */
+  private void logSettledRun(Task task) {
+    FactRecord record = term.log().getLatest(task.hash);
+    if (record != null && !record.isCommitted() && !record.hasStaleMark()) {
+      term.log().writeFact(task.hash, record.withStaleMark(), null);
+      task.record = null;
+    }
+  }
+
+  /** Adds the keys that the fact's last settled run depends on, up to a limit, to the update. */
+  void describeReads(long hash, InputUpdate.Builder update) {
+    RunReads reads = readsByHash.get(hash);
+    LongSet keyHashes = new LongOpenHashSet(reads.inheritedKeyHashes());
+    keyHashes.addAll(reads.requiredInputs());
+    addEntries(reads.settledClosure(), keyHashes);
+    LongSet visitedIds = new LongOpenHashSet();
+    boolean hasAllSegments =
+        term.store()
+            .getSegments()
+            .visitSegments(
+                reads.settledClosure(),
+                id -> keyHashes.size() <= MAX_INHERITED_KEY_COUNT && visitedIds.add(id),
+                (_, encoding) -> addEntries(new Closure(encoding, 0), keyHashes));
+    // In a cycle, the lists reach a fixed point only because their order is canonical.
+    keyHashes
+        .longStream()
+        .sorted()
+        .limit(MAX_INHERITED_KEY_COUNT)
+        .forEach(update::addReadKeyHashes);
+    update.setAreReadKeysTruncated(
+        reads.isTruncated()
+            || reads.isLost()
+            || !hasAllSegments
+            || keyHashes.size() > MAX_INHERITED_KEY_COUNT);
+  }
+
+  private static void addEntries(Closure closure, LongSet keyHashes) {
+    int count = Math.min(closure.getEntryCount(), MAX_INHERITED_KEY_COUNT + 1);
+    for (int index = 0; index < count; index++) {
+      keyHashes.add(closure.getHash(index));
+    }
+  }
+}

@@ -1,0 +1,11 @@
+# `function set-version --wait` missed the facts that had failed through that function
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The command exited with 0 while a never-committed dependent was STALE.
+
+**Cause.** A wait for a function looked only at commits.
+
+**Fix.** Every wait uses [`DependencyMatcher`](bug-n78-deployment-forgets-failed-dependents.md).
+
+**Test.** `WaitCoverageTest.waitForFunctionVersionCoversFactThatFailedThroughThatFunction`.

@@ -1,0 +1,268 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
+import static dev.factd.protocol.KeyKind.KEY_KIND_FACT;
+import static dev.factd.simulation.scenario.Inspections.WAITING_NODE;
+import static dev.factd.simulation.scenario.Inspections.listAll;
+import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.selectDependents;
+import static dev.factd.simulation.scenario.Inspections.setVersion;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.ListedFact;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.simulation.client.Job;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Which facts a wait covers, and which facts are listed as the dependents of a key. */
+class WaitCoverageTest {
+  private static final long INVALID_VALUE = 13;
+  private static final int UNUSED_VERSION = 99;
+  private static final Key RATE = Key.ofEvidence("rate");
+  private static final RepairProgress DONE = RepairProgress.newBuilder().setIsDone(true).build();
+  private static final RepairProgress ONE_STALE =
+      RepairProgress.newBuilder().setStaleCount(1).build();
+
+  /** Returns a program that reads {@code extraCount} other records, and then may fail on a key. */
+  private static Program createFailingProgram(Key key, int extraCount) {
+    List<Program.Step> steps =
+        Stream.<Program.Step>concat(
+                IntStream.range(0, extraCount)
+                    .mapToObj(i -> new Program.Read(Key.ofEvidence("fee" + i))),
+                Stream.of(new Program.FailIf(key, INVALID_VALUE)))
+            .toList();
+    return new Program(FUNCTION, steps, Integer.MAX_VALUE, 1_000_000);
+  }
+
+  private static Change createRedefinition(TestCluster context, String key, Program program) {
+    return Change.newBuilder()
+        .setRedefineFact(context.catalog.createDefinition(key, program, List.of()))
+        .build();
+  }
+
+  /** Leaves {@code quote} VALID, and no worker with its function version. */
+  private static void commitQuote(TestCluster context) {
+    context.defineQuote();
+    context.startWorker();
+    context.waitUntilValid("quote");
+    deployWorkerVersion(context, UNUSED_VERSION);
+  }
+
+  private static void deployWorkerVersion(TestCluster context, int version) {
+    context.functionVersions.put(FUNCTION, version);
+    context.runFor(1_000);
+  }
+
+  /** Leaves {@code basket} FAILED through {@code price}. Neither has ever had a commit. */
+  private static void failBasket(TestCluster context, Program priceProgram) {
+    context.putEvidence("rate", INVALID_VALUE);
+    context.defineFact("price", priceProgram);
+    context.defineFact("basket", TestCluster.createProgram(1000, 2_000, Key.ofFact("price")));
+    context.startWorker();
+    context.waitForStatus("basket", FACT_STATUS_FAILED);
+  }
+
+  private static void assertWaitCovers(TestCluster context, Change change, String key) {
+    assertThat(waitForRepairs(context, context.writeChange(change).getRevision(), 30_000))
+        .isEqualTo(DONE);
+    assertThat(context.lookupFact(0, key).getStatus()).isEqualTo(FACT_STATUS_VALID);
+  }
+
+  @SeededTest
+  void waitForRepeatedWriteCoversTheRepairsOfTheFirst(long seed) {
+    for (Change change :
+        List.of(
+            Writer.createPut("rate", 2),
+            Change.newBuilder().setDeleteEvidence("rate").build(),
+            setVersion(FUNCTION, 2, false))) {
+      try (TestCluster context = new TestCluster(seed)) {
+        commitQuote(context);
+        context.writeChange(change);
+        long revision = context.writeChange(change).getRevision();
+
+        assertThat(waitForRepairs(context, revision, 1_000)).as("%s", change).isEqualTo(ONE_STALE);
+      }
+    }
+  }
+
+  @SeededTest
+  void waitForRepeatedPutIgnoresFactThatIsStaleThroughAnotherKey(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      commitQuote(context);
+      context.writeChange(setVersion(FUNCTION, 2, false));
+
+      assertThat(waitForRepairs(context, context.putEvidence("rate", 1).getRevision(), 1_000))
+          .isEqualTo(DONE);
+    }
+  }
+
+  @SeededTest
+  void waitOnRestartedNodeCoversSweptChanges(long seed) {
+    for (Change change :
+        List.of(
+            Change.newBuilder().setDeleteEvidence("rate").build(),
+            Change.newBuilder().setInvalidateFact("quote").build())) {
+      try (TestCluster context =
+          new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
+        commitQuote(context);
+        long revision = context.writeChange(change).getRevision();
+        // These entries cause a snapshot, from which the node restarts.
+        IntStream.range(0, 100).forEach(value -> context.putEvidence("other", value));
+        context.runFor(10_000);
+        assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+        context.cluster.crashNode(WAITING_NODE);
+        context.cluster.startNode(WAITING_NODE);
+        context.waitUntil(() -> context.cluster.hasNodeCaughtUp(WAITING_NODE));
+
+        assertThat(waitForRepairs(context, revision, 3_000)).as("%s", change).isEqualTo(ONE_STALE);
+        deployWorkerVersion(context, 1);
+        assertThat(waitForRepairs(context, revision, 10_000)).isEqualTo(DONE);
+      }
+    }
+  }
+
+  @SeededTest
+  void factThatFailedThroughAnInputStaysDependentAfterAnyDeployment(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      failBasket(context, createFailingProgram(RATE, 0));
+      context.writeChange(setVersion("unrelated", 2, false));
+      context.runFor(1_000);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate"))
+          .containsExactlyInAnyOrder("price", "basket");
+      assertWaitCovers(context, Writer.createPut("rate", 2), "basket");
+    }
+  }
+
+  @SeededTest
+  void factsThatWaitForAnUndefinedInputAreItsDependents(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      context.defineFact("quote", Key.ofFact("price"));
+      context.defineFact("basket", TestCluster.createProgram(1000, 2_000, Key.ofFact("quote")));
+      context.startWorker();
+      context.runFor(5_000);
+
+      assertThat(listDependents(context, KEY_KIND_FACT, "price"))
+          .containsExactlyInAnyOrder("quote", "basket");
+      Change change = createRedefinition(context, "price", TestCluster.createProgram(1000, 1));
+      context.catalog.addInitialDefinition(change.getRedefineFact());
+      assertWaitCovers(context, change, "basket");
+    }
+  }
+
+  @SeededTest
+  void waitCoversFactBehindFailedInputWithManyKeys(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      failBasket(context, createFailingProgram(RATE, 600));
+      assertThat(waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000))
+          .isEqualTo(DONE);
+
+      for (int index = 0; index < 600; index += 100) {
+        assertThat(listDependents(context, KEY_KIND_EVIDENCE, "fee" + index)).contains("basket");
+      }
+      assertWaitCovers(context, Writer.createPut("rate", 2), "basket");
+    }
+  }
+
+  @SeededTest
+  void factIsDependentThroughTheSegmentOfAFailedRun(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      context.defineFact("fees", createFailingProgram(Key.ofEvidence("vat"), 50));
+      List<Program.Step> steps =
+          List.of(new Program.Read(Key.ofFact("fees")), new Program.FailIf(RATE, INVALID_VALUE));
+      failBasket(context, new Program(FUNCTION, steps, 1000, 1_000_000));
+
+      assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "vat")).getFactsList())
+          .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
+          .containsExactlyInAnyOrder(
+              tuple("fees", false), tuple("price", false), tuple("basket", false));
+    }
+  }
+
+  @SeededTest
+  void newLeaderWaitsForFactsWhoseReadsItLacks(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      failBasket(context, createFailingProgram(RATE, 0));
+      deployWorkerVersion(context, UNUSED_VERSION);
+      context.defineFact("orphan", new Program("missing", List.of(), 10, 1));
+      context.cluster.crashNode(SHARD_LEADER);
+      context.runFor(5_000);
+      long revision = context.putEvidence("rate", 2).getRevision();
+
+      assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "rate")).getFactsList())
+          .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
+          .containsExactlyInAnyOrder(tuple("price", true), tuple("basket", true));
+      assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(2);
+      context.functionVersions.put(FUNCTION, 1);
+      assertThat(waitForRepairs(context, revision, 30_000)).isEqualTo(DONE);
+      assertThat(context.lookupFact(0, "basket").getStatus()).isEqualTo(FACT_STATUS_VALID);
+      context.cluster.startNode(SHARD_LEADER);
+    }
+  }
+
+  @SeededTest
+  void waitCoversFirstRunThatReadTheOldValue(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Job job = worker.takeJob();
+      worker.stopGrants();
+      long first = context.putEvidence("rate", 2).getRevision();
+      assertThat(waitForRepairs(context, first, 500)).isEqualTo(ONE_STALE);
+
+      worker.commitJob(job);
+
+      long second = context.putEvidence("rate", 3).getRevision();
+      assertThat(waitForRepairs(context, second, 500)).isEqualTo(ONE_STALE);
+    }
+  }
+
+  @SeededTest
+  void formerDependentsNeitherFailNorBlockAWait(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      context.defineFact("retired", RATE);
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.waitUntilValid("retired");
+      Program readsVat = createFailingProgram(Key.ofEvidence("vat"), 0);
+      assertWaitCovers(context, createRedefinition(context, "quote", readsVat), "quote");
+      context.putEvidence("vat", INVALID_VALUE);
+      context.waitForStatus("quote", FACT_STATUS_FAILED);
+      context.deleteFact("retired");
+      context.runFor(200);
+      context.writeChange(
+          createRedefinition(context, "retired", new Program("missing", List.of(), 10, 1)));
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).isEmpty();
+      assertThat(waitForRepairs(context, context.putEvidence("rate", 2).getRevision(), 2_000))
+          .isEqualTo(DONE);
+    }
+  }
+
+  @SeededTest
+  void waitForFunctionVersionCoversFactThatFailedThroughThatFunction(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      context.functionVersions.put("source", 1);
+      failBasket(
+          context, new Program("source", List.of(new Program.FailIf(RATE, INVALID_VALUE)), 10, 1));
+
+      long revision = context.writeChange(setVersion("source", 2, false)).getRevision();
+
+      assertThat(waitForRepairs(context, revision, 2_000).getStaleCount()).isEqualTo(2);
+    }
+  }
+}
