@@ -67,5 +67,17 @@ still has. The simulation has no recovery epochs, so only `RecoveryTest` and uni
 5,000 simulation seeds with splits pass. On real processes, a cluster grew from 3 nodes and 9 shards to 24 nodes and 72 shards on one machine, with 9 replicas and 3 preferred leaders on each, while the 0.3.0 SDK ran storms, scans, a worker and a
 consumer on 20,000 facts, with no wrong value, missing fact or missing notice.
 
-Not measured: the pause for a large shard, and throughput on separate machines against a cluster founded at that size.
+[docs/scaling.md](../docs/scaling.md#growth-from-3-to-24-servers) has the growth on separate machines. The pause for a large shard was not measured.
 Not tested: a recovery flag that loses entries of a running split. The parent then freezes by the layout, and the child copies what is left.
+
+## Losses that were silent
+
+| Fault | Fix |
+| --- | --- |
+| A removed node that had missed the epoch deleted the only files of a shard. | It gets the layout without the root log, so it now reads the epoch from the jump in the layout's generation. |
+| The layout had a split that both shards had lost. The parent deleted its facts before the child had copied them again. | The parent also waits for the child's report. |
+| A shard without a complete copy started with whatever the parent still had. | The parent logs the start of its deletion, and exports nothing after it. The root leader adds no empty child either, because a node that is added later may have the files. `--accept-loss` ends both waits. |
+
+My first fix compared the generation with that of the saved layout. By reading, the node's second start would then have deleted the files, because its first had saved the new
+layout. A starting node now deletes nothing in a cluster that has ever had an epoch. That costs disk space, and replaced the separate rule for split shards.
+An epoch field in the layout was the alternative, but the directories of 0.4.0 would have lacked it.

@@ -24,6 +24,14 @@ public final class RecoveryEpoch {
     return Math.max(clockMicros, Math.max(storedTerm, lastIndex) + 10 * MAX_TERM_EXCESS);
   }
 
+  /**
+   * Returns whether an epoch started between two values of a counter that an epoch raises to its
+   * own number, and that otherwise grows by single steps. A wrong true must be harmless.
+   */
+  public static boolean isBetween(long earlierValue, long laterValue) {
+    return laterValue - earlierValue > MAX_TERM_EXCESS;
+  }
+
   /** Returns whether an epoch must start before the state at {@code position} may be served. */
   public static boolean isDue(LogPosition position) {
     return position.term() - position.index() > MAX_TERM_EXCESS;

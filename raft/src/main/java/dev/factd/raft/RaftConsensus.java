@@ -116,6 +116,10 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     boolean isNewReplica = previous != null || newGroupIds.contains(groupId);
     NodeContext groupContext = isNewReplica ? context.withoutOverride() : context;
     RecoveryOverride override = nextOverrides.remove(groupId);
+    if (groupId == 0 && listStoredGroupIds().stream().anyMatch(id -> id != 0)) {
+      // Only an epoch of the root group makes the dependents of a shard's lost facts stale.
+      override = groupContext.settings().override().requireEpoch();
+    }
     RaftGroup group =
         new RaftGroup(
             override == null ? groupContext : context.withOverride(override),

@@ -8,6 +8,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Topology;
+import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.backup.BackupDirectory;
 import dev.factd.server.backup.BackupSummary;
 import dev.factd.server.backup.Restorer;
@@ -47,7 +48,7 @@ public final class BackupCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      BackupDirectory backup = new BackupDirectory(directory);
+      BackupDirectory backup = openBackup(directory);
       try (FactdClient client = connection.connect()) {
         backup.createEmpty();
         BackupSummary summary;
@@ -92,7 +93,7 @@ public final class BackupCommand {
 
     @Override
     public Integer call() throws IOException {
-      BackupSummary summary = new BackupDirectory(directory).verifyBackup();
+      BackupSummary summary = openBackup(directory).verifyBackup(Instant.now());
       printResult("Verified " + directory + ": " + formatSummary(summary), () -> toObject(summary));
       return ExitStatus.OK;
     }
@@ -128,8 +129,7 @@ public final class BackupCommand {
     @Override
     public Integer call() throws IOException {
       Restorer restorer = new Restorer(outputDirectory, nodes, replicaCount);
-      Restorer.Result result =
-          restorer.restoreBackup(new BackupDirectory(directory), Instant.now());
+      Restorer.Result result = restorer.restoreBackup(openBackup(directory), Instant.now());
       StringBuilder text =
           new StringBuilder("Restored " + directory + ": " + formatSummary(result.backup()))
               .append(
@@ -154,6 +154,12 @@ public final class BackupCommand {
       printResult(text.toString(), () -> object);
       return ExitStatus.OK;
     }
+  }
+
+  /** Loads zstd first, so that a failure names its cause and precedes any download. */
+  private static BackupDirectory openBackup(Path directory) throws IOException {
+    SnapshotFile.loadCompressionLibrary(List.of(Path.of(System.getProperty("java.io.tmpdir"))));
+    return new BackupDirectory(directory);
   }
 
   private static String formatSummary(BackupSummary summary) {

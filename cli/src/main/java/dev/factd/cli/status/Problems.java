@@ -12,6 +12,7 @@ import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Names whatever blocks progress. */
@@ -28,6 +29,16 @@ final class Problems {
       problems.add(
           "Shards " + summary.getLeaderlessShards() + " have no leader, so their repairs wait.");
     }
+    summary.getReports().stream()
+        .map(NodeReport::status)
+        .filter(Objects::nonNull)
+        .flatMap(status -> status.getTopology().getLostShardsList().stream())
+        .distinct()
+        .forEach(
+            shard ->
+                problems.add(
+                    "No running member has the facts of shard %1$s. Start or add a node with its files, restore a backup, or restart all nodes with --force-members and --accept-loss %1$s and import the definitions again."
+                        .formatted(shard)));
     addFunctionProblems(problems, summary);
     long undefinedInputCount = summary.sumOverLeaders(LeaderStatus::getUndefinedInputCount);
     if (undefinedInputCount > 0) {

@@ -12,8 +12,10 @@ import java.util.Set;
  * @param survivors if not empty, the only nodes that still exist. All of them must start with the
  *     same set, and each group drops its other members.
  * @param clockMicros the time at which the node started, in microseconds since 1970
+ * @param isEpochRequired whether an empty replica starts an epoch too, although it skips no wait
  */
-public record RecoveryOverride(boolean isDiskTrusted, Set<Integer> survivors, long clockMicros) {
+public record RecoveryOverride(
+    boolean isDiskTrusted, Set<Integer> survivors, long clockMicros, boolean isEpochRequired) {
   public static final RecoveryOverride NONE = new RecoveryOverride(false, Set.of(), 0);
 
   public RecoveryOverride {
@@ -21,6 +23,15 @@ public record RecoveryOverride(boolean isDiskTrusted, Set<Integer> survivors, lo
       throw new IllegalArgumentException("isDiskTrusted excludes survivors " + survivors);
     }
     survivors = Set.copyOf(survivors);
+  }
+
+  public RecoveryOverride(boolean isDiskTrusted, Set<Integer> survivors, long clockMicros) {
+    this(isDiskTrusted, survivors, clockMicros, false);
+  }
+
+  /** Returns a copy that starts an epoch in every replica, if this override is active. */
+  public RecoveryOverride requireEpoch() {
+    return new RecoveryOverride(isDiskTrusted, survivors, clockMicros, isActive());
   }
 
   /**

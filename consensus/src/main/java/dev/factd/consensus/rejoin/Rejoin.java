@@ -113,10 +113,13 @@ public final class Rejoin {
     this.override =
         !isEmpty || override.appliesToEmptyReplica(knownMembers) ? override : RecoveryOverride.NONE;
     newestState = readKnownState();
-    if (this.override.isActive()) {
+    if (this.override.isActive() || override.isEpochRequired()) {
       recoveryTerm =
           RecoveryEpoch.chooseTerm(
               override.clockMicros(), newestState.term(), newestState.lastEntry().index());
+    }
+    // An empty replica adopts the term only with its lower bound, so that it counts as empty.
+    if (this.override.isActive() && !isEmpty) {
       host.adoptTerm(recoveryTerm);
     }
     contacts.addAll(knownMembers.members().voters());
@@ -250,6 +253,9 @@ public final class Rejoin {
           ? "waiting for a leader among nodes " + host.readState().membership().listAllVoters()
           : "catching up to log index " + target.index();
     }
+    if (isForced() && round.listSilentNodes(listParticipants()).isEmpty() && isLogLost()) {
+      return "no node that --force-members lists has a log, but the shard had one; put a disk back, restore a backup, or see --accept-loss";
+    }
     if (isForced()) {
       return "waiting for the log positions of nodes "
           + round.listSilentNodes(listParticipants())
@@ -364,7 +370,9 @@ public final class Rejoin {
     if (newestState.lastEntry().index() >= recoveryTerm) {
       // The other survivors have started the epoch, and may have added members since.
       override = RecoveryOverride.NONE;
-    } else if (lowerBound == null && round.listSilentNodes(listParticipants()).isEmpty()) {
+    } else if (lowerBound == null
+        && round.listSilentNodes(listParticipants()).isEmpty()
+        && !isLogLost()) {
       NavigableMap<Integer, LogPosition> lastEntries = new TreeMap<>();
       round.getReplies().forEach((id, reply) -> lastEntries.put(id, reply.state().lastEntry()));
       lastEntries.put(nodeId, host.readState().lastEntry());
@@ -373,6 +381,11 @@ public final class Rejoin {
       setLowerBound(new Membership(members, List.of()), round);
       host.forceMembers(members);
     }
+  }
+
+  /** Returns whether a forced round has found no entry of a group that has committed some. */
+  private boolean isLogLost() {
+    return isFounding() && !knownMembers.position().equals(LogPosition.EMPTY);
   }
 
   /** Returns what the first lower bound waits for besides the voters' replies, or null. */
@@ -425,7 +438,7 @@ public final class Rejoin {
     return isFounding()
         ? null
         : new Wait(
-            "most voters have an empty disk, but another node has data or had it, so acknowledged writes may be lost; see --force-members",
+            "most voters have an empty disk, but another node has data or had it, so acknowledged writes may be lost; put the disks back, restore a backup, or see --force-members and --accept-loss",
             Set.of());
   }
 
@@ -434,7 +447,7 @@ public final class Rejoin {
   }
 
   private void setLowerBound(Membership membership, QueryRound... rounds) {
-    long term = readKnownState().term();
+    long term = Math.max(recoveryTerm, readKnownState().term());
     LogPosition position = getKnownPosition();
     for (QueryRound completedRound : rounds) {
       // Only voters count: a learner may hold entries that no possible leader has.

@@ -17,6 +17,7 @@ import java.util.Set;
  * @param sweepIntervalMillis how often tombstones are dropped
  * @param deadNodeTimeoutMillis the silence after which a node's replicas are rebuilt elsewhere
  * @param survivorIds if not empty, the operator's list of the only nodes that still exist
+ * @param acceptedLossShards the shards that the survivors may start without their facts
  * @param isDiskTrusted whether an empty node joins other nodes that have all restarted
  */
 public record NodeConfig(
@@ -29,6 +30,7 @@ public record NodeConfig(
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
     Set<Integer> survivorIds,
+    List<Integer> acceptedLossShards,
     boolean isDiskTrusted) {
   public static final long DEFAULT_OUTBOX_QUOTA_BYTES = 1L << 30;
   public static final long DEFAULT_SWEEP_INTERVAL_MILLIS = 60_000;
@@ -37,5 +39,6 @@ public record NodeConfig(
   public NodeConfig {
     initialNodes = List.copyOf(initialNodes);
     survivorIds = Set.copyOf(survivorIds);
+    acceptedLossShards = List.copyOf(acceptedLossShards);
   }
 }

@@ -59,7 +59,6 @@ public final class BackupAnalyzer {
       checkFact(shard, backup, record);
       newestRevision = Math.max(newestRevision, record.getDefinitionRevision());
       newestRevision = Math.max(newestRevision, record.getValidatedRevision());
-      highestVersion = Math.max(highestVersion, record.getTokenTerm());
       inputs.addFact(hashes.getLong(index), record);
     }
     if (newestRevision > root.getRevision()) {
@@ -95,7 +94,7 @@ public final class BackupAnalyzer {
     return factCount;
   }
 
-  /** Returns the highest revision, fact version or token term. */
+  /** Returns the highest revision or fact version. */
   public long getHighestVersion() {
     return highestVersion;
   }

@@ -194,16 +194,34 @@ public final class FactStore {
   }
 
   /**
-   * Continues with versions after {@code epoch}. The shard may also have lost a sweep whose
-   * tombstones are gone. It needs no stale marks for them, because the epoch makes every fact
-   * stale.
+   * Continues with versions and terms after {@code epoch}. The shard may also have lost a sweep
+   * whose tombstones are gone. The root group's epoch makes every fact stale, but may reach a
+   * replica's node later than this state, so every fact then gets a stale mark.
    */
   public void startEpoch(int shard, long epoch) {
     long version = Math.max(epoch, outbox.getLastVersion() + 1);
     outbox.appendNotices(
         version,
         NoticeBatch.newBuilder().setShard(shard).setLastVersion(version).build().toByteArray());
-    recordSweep(evidence.getDroppedThrough());
+    resetTermOffset(epoch);
+    long droppedThrough = evidence.getDroppedThrough();
+    if (sweptRevision < droppedThrough) {
+      facts.collectAll().forEach(this::markStale);
+      recordSweep(droppedThrough);
+    }
+  }
+
+  /** Call when the Raft term jumps to {@code clockTerm}. */
+  void resetTermOffset(long clockTerm) {
+    outbox.setSplitState(getSplitState().startEpoch(entryTerm, clockTerm));
+  }
+
+  void markStale(long hash) {
+    FactRecord record = getCopy(hash);
+    if (record != null && record.isCommitted()) {
+      byte[] marked = record.withStaleMark().getBytes();
+      putFact(hash, marked, 0, marked.length);
+    }
   }
 
   /** Frees the storage that garbage collection does not. */

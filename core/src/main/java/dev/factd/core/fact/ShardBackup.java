@@ -62,14 +62,8 @@ public final class ShardBackup {
    */
   public void prepareRestore(long baseVersion, LongSet staleHashes, Set<String> subscriptionNames) {
     store.getOutbox().resetForRestore(baseVersion, subscriptionNames);
-    staleHashes.forEach(
-        hash -> {
-          FactRecord record = store.get(hash);
-          if (record != null) {
-            byte[] marked = record.withStaleMark().getBytes();
-            store.putFact(hash, marked, 0, marked.length);
-          }
-        });
+    store.resetTermOffset(baseVersion);
+    staleHashes.forEach(store::markStale);
   }
 
   public StateMachine.Snapshot captureSnapshot() {

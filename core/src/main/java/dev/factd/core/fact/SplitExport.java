@@ -116,10 +116,11 @@ public final class SplitExport {
     return record.getBytes().length;
   }
 
-  private void addCompletion(long term, long minVersion) {
-    long lastVersion = Math.max(minVersion, store.getOutbox().getLastVersion());
+  private void addCompletion(long term, long childRaftTerm) {
+    long lastVersion = Math.max(childRaftTerm, store.getOutbox().getLastVersion());
     operations.replaceSubscriptions(store.getOutbox());
     operations.recordSweep(store.getSweptRevision());
-    operations.setSplitState(new SplitState(child, map, term, lastVersion, false));
+    operations.setSplitState(
+        store.getSplitState().createChildState(map, term, childRaftTerm, lastVersion));
   }
 }

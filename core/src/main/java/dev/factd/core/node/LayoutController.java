@@ -8,6 +8,7 @@ import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.NodeHealth;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.placement.SplitPlanner;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the root log follow them. Runs on the node loop.
  */
 final class LayoutController {
+  final LostShardFinder lostShards;
   private final RootReplica root;
   private final LeaderDirectory directory;
   private final FailureDetector failureDetector;
@@ -45,6 +47,7 @@ final class LayoutController {
 
   LayoutController(RootReplica root, LeaderDirectory directory, FailureDetector failureDetector) {
     this.root = root;
+    this.lostShards = new LostShardFinder(directory);
     this.directory = directory;
     this.failureDetector = failureDetector;
   }
@@ -82,14 +85,17 @@ final class LayoutController {
       root.getGroup().changeMembers(target);
     }
     ClusterObservation observation = observeCluster(layout, members);
-    Optional<ClusterLayout> split =
-        SplitPlanner.planNextLayout(
-            layout,
-            observation,
-            this::getSplitShardCount,
-            () -> findSurvivors(layout, observation));
-    if (split.isPresent()) {
-      proposeLayout(split.get());
+    Optional<ClusterLayout> next =
+        ShardFounding.planNextLayout(layout, shard -> lostShards.isServing(layout, shard))
+            .or(
+                () ->
+                    SplitPlanner.planNextLayout(
+                        layout,
+                        observation,
+                        lostShards::getSplitShardCount,
+                        () -> findSurvivors(layout, observation)));
+    if (next.isPresent()) {
+      proposeLayout(next.get());
     } else if (!observation.equals(plannedObservation)) {
       plannedObservation = observation;
       LayoutPlanner.planNextLayout(layout, observation).ifPresent(this::proposeLayout);
@@ -112,7 +118,8 @@ final class LayoutController {
     }
     Leadership leadership = directory.getLeadership(LeaderDirectory.ROOT_GROUP);
     return hasPlannedChanges
-        || Layouts.getShardMap(layout).shardCount() < layout.getTargetShardCount()
+        || SplitPlanner.hasRemainingSplit(layout, lostShards.getReportedShardCount(layout))
+        || !lostShards.listLostShards(layout).isEmpty()
         || layout.getLeavingNodesCount() > 0
         || (leadership != null
             && !Sets.symmetricDifference(
@@ -135,11 +142,6 @@ final class LayoutController {
         && root.getBarrier().isHealthy();
   }
 
-  private int getSplitShardCount(int shard) {
-    Leadership leadership = directory.getLeadership(LeaderDirectory.getGroupId(shard));
-    return leadership == null ? 0 : leadership.getSplitShardCount();
-  }
-
   /** Returns the nodes whose files the next shard continues from, or empty if that is unknown. */
   private Optional<List<Integer>> findSurvivors(
       ClusterLayout layout, ClusterObservation observation) {
@@ -149,7 +151,7 @@ final class LayoutController {
     if (epoch > 0 && !observation.shardReports().containsKey(parent)) {
       return Optional.empty();
     }
-    if (epoch == 0 || getSplitShardCount(parent) <= child) {
+    if (epoch == 0 || lostShards.getSplitShardCount(parent) <= child) {
       return Optional.of(List.of());
     }
     Map<Integer, Boolean> hasFilesByNode = new HashMap<>();
@@ -159,7 +161,9 @@ final class LayoutController {
         hasFilesByNode.put(nodeId, heartbeat.getUnlistedShardsList().contains(child));
       }
     }
-    return SplitPlanner.chooseSurvivors(layout, observation, hasFilesByNode);
+    // A node that the operator adds later may have the files.
+    return SplitPlanner.chooseSurvivors(layout, observation, hasFilesByNode)
+        .filter(survivors -> !survivors.isEmpty() || !lostShards.isLostChild(layout, child));
   }
 
   private void proposeLayout(ClusterLayout layout) {

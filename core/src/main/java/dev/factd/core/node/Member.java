@@ -231,14 +231,14 @@ final class Member implements ShardHost, RootListener {
 
   void openRootIfPermitted() {
     if (!isRemoved && !root.isOpen() && layoutExchange.mayOpenRoot(layout)) {
-      root.open(environment, layout, config.survivorIds());
+      root.open(environment, layout, config.survivorIds(), config.acceptedLossShards());
     }
   }
 
   private void leaveCluster() {
     isRemoved = true;
-    // The disk of a lost node may hold acknowledged writes that the survivors lack.
-    if (layout.getRemovedNodesList().contains(config.nodeId())) {
+    // A node that a recovery has dropped or missed may hold writes that the survivors lack.
+    if (layout.getRemovedNodesList().contains(config.nodeId()) && !replicas.followsRecovery()) {
       replicas.updateReplicas();
       if (root.isOpen()) {
         root.getGroup().destroy();
@@ -305,6 +305,16 @@ final class Member implements ShardHost, RootListener {
   @Override
   public ShardMap getShardMap() {
     return shardMap;
+  }
+
+  @Override
+  public boolean hasImported(int shard) {
+    return controller.lostShards.getSplitShardCount(shard) > 0;
+  }
+
+  @Override
+  public boolean isLossAccepted(int shard) {
+    return layout.getAcceptedLossShardsList().contains(shard);
   }
 
   int getShardCount() {

@@ -1,9 +1,11 @@
 package dev.factd.core.node;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardReplica;
@@ -29,9 +31,8 @@ final class ReplicaManager {
   private final Supplier<ClusterLayout> layoutSupplier;
   private final SplittableRandom random;
 
-  // 0 until the first update.
+  // Both are 0 until the first update. The saved layout may be newer than the replicas' files.
   private int knownShardCount;
-  // Of the last update, or else of the layout with which the node started.
   private long knownGeneration;
   private List<Integer> unlistedShards = List.of();
 
@@ -50,7 +51,6 @@ final class ReplicaManager {
     this.directory = directory;
     this.layoutSupplier = layoutSupplier;
     this.random = random;
-    knownGeneration = layoutSupplier.get().getGeneration();
   }
 
   /** Opens and deletes replicas. The layout must be at least as new as this run of the node. */
@@ -58,8 +58,7 @@ final class ReplicaManager {
     ClusterLayout layout = layoutSupplier.get();
     ConsensusFactory consensus = environment.getConsensusFactory();
     // A recovered layout may lack the move that brought the newest copy of a shard here.
-    boolean followsRecovery = host.getEvidence().getRecoveryEpoch() > knownGeneration;
-    boolean hasEpoch = host.getEvidence().getRecoveryEpoch() > 0;
+    boolean followsRecovery = followsRecovery();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Placement placement = layout.getShards(shard);
       ShardReplica replica = shards.getReplica(shard);
@@ -88,19 +87,15 @@ final class ReplicaManager {
         shards.setReplica(shard, null);
         replica.destroy();
       } else if (knownShardCount == 0) {
-        // The replica may have moved away while this node was down, or be from a lost split.
-        if (hasEpoch && shard >= Layouts.getShardMap(layout).foundingCount()) {
-          consensus.quarantineGroup(groupId);
-        } else {
-          consensus.deleteGroup(groupId);
-        }
+        // The replica may have moved away while this node was down.
+        consensus.deleteGroup(groupId);
       }
     }
     // A recovery has lost these splits. The layout repeats those that the parent has not lost.
     for (int shard = layout.getShardsCount(); shard < knownShardCount; shard++) {
       closeReplica(shard);
     }
-    if (hasEpoch) {
+    if (RecoveryEpoch.isBetween(0, layout.getGeneration())) {
       unlistedShards =
           consensus.listStoredGroupIds().stream()
               .map(LeaderDirectory::getShard)
@@ -109,6 +104,17 @@ final class ReplicaManager {
     }
     knownShardCount = layout.getShardsCount();
     knownGeneration = layout.getGeneration();
+  }
+
+  /**
+   * Returns whether a recovery may have separated this node's files from the layout's history. A
+   * removed node gets the layout without the root log, so only the generation can show that.
+   */
+  boolean followsRecovery() {
+    boolean hasRecoveryFlag =
+        host.getConfig().isDiskTrusted() || !host.getConfig().survivorIds().isEmpty();
+    return RecoveryEpoch.isBetween(knownGeneration, layoutSupplier.get().getGeneration())
+        || (hasRecoveryFlag && knownShardCount == 0);
   }
 
   /** Returns the shards that have files on this node, and that the recovered layout lacks. */
@@ -142,7 +148,8 @@ final class ReplicaManager {
     ClusterLayout layout = layoutSupplier.get();
     for (int shard = 0; shard < Layouts.getShardMap(layout).shardCount(); shard++) {
       if (Layouts.isPermanentReplica(layout.getShards(shard), nodeId)
-          && host.getLocalStore(shard) == null) {
+          && (host.getLocalStore(shard) == null
+              || !ShardFounding.isFounded(layout.getShards(shard)))) {
         return false;
       }
     }

@@ -45,6 +45,7 @@ final class StatusReader {
             .setClusterUid(layout.getClusterUid())
             .setFoundingShardCount(layout.getFoundingShardCount())
             .setTargetShardCount(layout.getTargetShardCount())
+            .addAllLostShards(member.controller.lostShards.listLostShards(layout))
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
             .addAllSlowNodes(member.directory.listSlowNodeIds())

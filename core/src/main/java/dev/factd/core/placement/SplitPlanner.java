@@ -49,7 +49,13 @@ public final class SplitPlanner {
             ? survivors.get()
             : new ShardPlanner(layout, observation, new NodePool(layout, observation))
                 .chooseNewReplicas();
-    if (!isRecovering && replicas.size() < layout.getReplicaCount()) {
+    // The parent of a lost split refuses the child's keys, so that child cannot wait for new nodes.
+    int parent = Layouts.getShardMap(layout).getParent(shardCount);
+    int requiredCount =
+        reportedCounts.applyAsInt(parent) > shardCount
+            ? Math.min(layout.getReplicaCount(), layout.getNodesCount())
+            : layout.getReplicaCount();
+    if (!isRecovering && replicas.size() < requiredCount) {
       return Optional.empty();
     }
     return Optional.of(
@@ -59,6 +65,19 @@ public final class SplitPlanner {
             .setIsPendingShardRecovering(isRecovering)
             .addShards(Placement.newBuilder().addAllReplicas(replicas))
             .build());
+  }
+
+  /**
+   * Returns whether a split is running or can start. After a forced membership, a new split waits
+   * until the operator has added enough nodes.
+   *
+   * @param reportedCount the highest {@code Leadership.split_shard_count}
+   */
+  public static boolean hasRemainingSplit(ClusterLayout layout, int reportedCount) {
+    return layout.getHasPendingShard()
+        || reportedCount > layout.getShardsCount()
+        || (layout.getTargetShardCount() > layout.getShardsCount()
+            && layout.getNodesCount() >= layout.getReplicaCount());
   }
 
   /**
@@ -89,7 +108,10 @@ public final class SplitPlanner {
     ClusterLayout.Builder next =
         startNextLayout(layout).setHasPendingShard(false).setIsPendingShardRecovering(false);
     int child = layout.getShardsCount() - 1;
-    Placement placement = layout.getShards(child);
+    if (!ShardFounding.isFounded(layout.getShards(child))) {
+      next.getShardsBuilder(child).setReplicasPosition(ShardFounding.FIRST_POSITION);
+    }
+    Placement placement = next.getShards(child);
     // A shard that was moving can have more survivors than replica_count.
     if (Layouts.isRecovering(layout, child)
         && !Layouts.isMoving(placement)

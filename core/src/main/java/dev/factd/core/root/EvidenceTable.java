@@ -152,6 +152,10 @@ public final class EvidenceTable {
     droppedThrough = Math.max(droppedThrough, revision);
   }
 
+  void setDroppedThrough(long revision) {
+    droppedThrough = revision;
+  }
+
   EvidenceRows getRows() {
     return rows;
   }

@@ -12,6 +12,7 @@ import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
@@ -57,6 +58,7 @@ public final class RootReplica implements StateMachine {
   private @Nullable RootLeader leader;
   private ClusterLayout initialLayout = ClusterLayout.getDefaultInstance();
   private Set<Integer> survivorIds = Set.of();
+  private List<Integer> acceptedLossShards = List.of();
   private Members members = new Members(List.of(), List.of());
   private long leaderStartRevision;
   private long appliedIndex;
@@ -101,8 +103,14 @@ public final class RootReplica implements StateMachine {
    *
    * @param layout the founding layout or any later one; it applies until the log supplies its own
    * @param survivors if not empty, the operator's list of the only nodes that still exist
+   * @param acceptedLossShards the shards that the survivors may start without their facts
    */
-  public void open(Environment environment, ClusterLayout layout, Set<Integer> survivors) {
+  public void open(
+      Environment environment,
+      ClusterLayout layout,
+      Set<Integer> survivors,
+      List<Integer> acceptedLossShards) {
+    this.acceptedLossShards = acceptedLossShards;
     initialLayout = layout;
     survivorIds = survivors;
     members = Layouts.getRootMembers(layout);
@@ -334,6 +342,7 @@ public final class RootReplica implements StateMachine {
     isCaughtUp = true;
     // The recovery epoch has dropped the lost nodes. A later epoch must keep the nodes added since.
     survivorIds = Set.of();
+    acceptedLossShards = List.of();
   }
 
   @Override
@@ -347,7 +356,7 @@ public final class RootReplica implements StateMachine {
             : MembershipChanges.dropLostNodes(getLayout(), survivorIds, members.voters());
     // The generation exceeds that of every layout in the lost entries.
     state.layout =
-        layout.toBuilder()
+        ShardFounding.acceptLoss(layout, acceptedLossShards).toBuilder()
             .setGeneration(epoch)
             .setClusterUid(Layouts.isCommitted(layout) ? layout.getClusterUid() : foundingUid)
             .build();

@@ -28,6 +28,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.replaceRows(rows);
       // After the rows, so that a reader of the old rows has recorded the old epoch.
       state.table.setRecoveryEpoch(header.getRecoveryEpoch());
+      // A recovery may have lost the entry that dropped later tombstones.
+      state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
       state.history = history;
       state.layout = header.getLayout();

@@ -8,7 +8,6 @@ import dev.factd.core.wire.SplitCursor;
 import dev.factd.core.wire.SplitPart;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,23 +20,30 @@ final class ShardHandoff {
 
   private final LeaderTerm term;
   private final FactStore store;
-  private final Supplier<ShardMap> layoutMap;
+  private final ShardHost host;
   private final Runnable leaderStopper;
   private boolean isDeleting;
   private int checkedShardCount;
 
   /** After {@code leaderStopper} has run, the leader appends no further entry. */
-  ShardHandoff(LeaderTerm term, Supplier<ShardMap> layoutMap, Runnable leaderStopper) {
+  ShardHandoff(LeaderTerm term, ShardHost host, Runnable leaderStopper) {
     this.term = term;
     this.store = term.store();
-    this.layoutMap = layoutMap;
+    this.host = host;
     this.leaderStopper = leaderStopper;
     checkedShardCount =
-        Math.max(layoutMap.get().foundingCount(), store.getSplitState().map().shardCount());
+        Math.max(host.getShardMap().foundingCount(), store.getSplitState().map().shardCount());
   }
 
-  /** Returns null until the child's facts are frozen. The child then asks again. */
+  /**
+   * Returns null until the child's facts are frozen, and again from the start of their deletion,
+   * unless the operator has accepted their loss. The child then asks again.
+   */
   @Nullable SplitPart exportPart(SplitCursor cursor) {
+    if (cursor.getNewShard() < store.getSplitState().getReleasedShardCount()
+        && !host.isLossAccepted(cursor.getNewShard())) {
+      return null;
+    }
     if (store.getSplitState().map().shardCount() > cursor.getNewShard()) {
       return SplitExport.createPart(store, term.number(), cursor);
     }
@@ -48,11 +54,14 @@ final class ShardHandoff {
   }
 
   void tick() {
-    ShardMap map = layoutMap.get();
+    ShardMap map = host.getShardMap();
     SplitState split = store.getSplitState();
     if (split.isHandingOff()) {
-      if (!isDeleting && map.shardCount() >= split.map().shardCount()) {
+      int child = split.map().shardCount() - 1;
+      // After a recovery, the layout may route keys to a child that has lost its copy.
+      if (!isDeleting && child < map.shardCount() && host.hasImported(child)) {
         isDeleting = true;
+        term.log().openEntry().setSplitState(split.withHandoff(SplitState.Handoff.DELETING));
         deleteFacts(0);
       }
     } else if (checkedShardCount < map.shardCount()) {
@@ -71,12 +80,12 @@ final class ShardHandoff {
     term.log()
         .openEntry()
         .setSplitState(
-            new SplitState(
-                term.shard(),
-                layoutMap.get().withShardCount(child + 1),
-                store.getSplitState().termOffset() + 1,
-                term.log().getNextVersion() - 1,
-                true));
+            store
+                .getSplitState()
+                .freezeChild(
+                    term.shard(),
+                    host.getShardMap().withShardCount(child + 1),
+                    term.log().getNextVersion() - 1));
     term.log().flushEntry();
     leaderStopper.run();
   }
@@ -90,7 +99,9 @@ final class ShardHandoff {
       }
     }
     if (nextCursor == 0) {
-      term.log().openEntry().setSplitState(store.getSplitState().endHandoff());
+      term.log()
+          .openEntry()
+          .setSplitState(store.getSplitState().withHandoff(SplitState.Handoff.NONE));
       term.log().afterApplied(() -> isDeleting = false, () -> {});
     } else {
       term.log().afterApplied(() -> term.loop().execute(() -> deleteFacts(nextCursor)), () -> {});

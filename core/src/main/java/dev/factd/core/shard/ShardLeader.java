@@ -96,7 +96,7 @@ public final class ShardLeader implements LeaderLog.Listener {
             repairHost);
     inspector = new FactInspector(shard, loop, evidence, store, log, view);
     requests = new RequestServer(this);
-    handoff = new ShardHandoff(leaderTerm, host::getShardMap, replica::stopRole);
+    handoff = new ShardHandoff(leaderTerm, host, replica::stopRole);
   }
 
   /** Gives the repairs what they need from the node and from the other parts of this leader. */

@@ -159,6 +159,7 @@ public final class ShardReplica implements StateMachine {
             .addAllVoters(members.members().voters())
             .setSweptRevision(sweptRevision)
             .setSplitShardCount(split.map().shardCount())
+            .setReleasedShardCount(split.getReleasedShardCount())
             .setFunctionCount(current == null ? 0 : current.repairs.getFunctionCount())
             .setReachedGeneration(reached.generation)
             .setReachedPosition(

@@ -72,7 +72,9 @@ class ShardDecodingTest {
       sweptRevision = random.nextLong() >>> 1;
       entry.recordSweep(sweptRevision);
       if (random.nextBoolean()) {
-        entry.setSplitState(new SplitState(0, new ShardMap(1, 2), random.nextInt(9), 0, false));
+        entry.setSplitState(
+            new SplitState(
+                0, new ShardMap(1, 2), random.nextInt(9), 0, SplitState.Handoff.NONE, 0));
       }
       payload = entry.takeBytes();
     }

@@ -47,7 +47,7 @@ class SplitExportTest {
     entry.begin(1, 1);
     entry.subscribe("cache", "", 1, false);
     entry.addNotices(notices);
-    entry.setSplitState(new SplitState(0, MAP, 1, notices.getLastVersion(), true));
+    entry.setSplitState(SplitState.NONE.freezeChild(0, MAP, notices.getLastVersion()));
     ShardEntry.apply(entry.takeBytes(), 1, parent);
     return parent;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.TestEvidence;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
@@ -93,6 +94,29 @@ class StalenessCheckTest {
       writer.join();
       assertThat(segments.isCurrent(closure, changeCount)).isFalse();
     }
+  }
+
+  @Example
+  void epochOfAShardThatLacksASweepLeavesNoFactCurrent() {
+    EvidenceTable evidence = new EvidenceTable();
+    RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
+    Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
+    Closure closure = readClosure(evidence, List.of(KeyHash.of(KeyHash.EVIDENCE, "rate")));
+    byte[] record =
+        encoder
+            .commit(
+                encoder.create(FACT_HASH, definition, 0),
+                new RecordEncoder.Commit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, closure, List.of()))
+            .getBytes();
+    FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
+    store.putFact(FACT_HASH, record, 0, record.length);
+    byte[] key = "quote".getBytes(StandardCharsets.UTF_8);
+    assertThat(store.findCurrent(FACT_HASH, key)).isNotNull();
+    TestEvidence.dropTombstones(evidence, 5);
+
+    store.startEpoch(0, 1_000_000);
+
+    assertThat(store.findCurrent(FACT_HASH, key)).isNull();
   }
 
   private static Closure readClosure(EvidenceTable evidence, List<Long> hashes) {

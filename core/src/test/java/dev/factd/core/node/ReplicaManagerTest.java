@@ -47,7 +47,7 @@ class ReplicaManagerTest {
               ((Runnable) arguments[0]).run();
               return null;
             });
-    NodeConfig config = new NodeConfig(0, List.of(), 1, 1, 1, 1, 1, 1, Set.of(), false);
+    NodeConfig config = new NodeConfig(0, List.of(), 1, 1, 1, 1, 1, 1, Set.of(), List.of(), false);
     ShardHost host =
         createStub(
             ShardHost.class,
@@ -73,8 +73,6 @@ class ReplicaManagerTest {
 
   @Test
   void replicaThatARecoveredLayoutLacksIsQuarantinedAndALaterMoveDeletes() {
-    TestEvidence.startEpoch(evidence, EPOCH);
-
     adoptLayout(createLayout(EPOCH, 1, 0));
     adoptLayout(createLayout(EPOCH + 1, 1, 1));
 
@@ -83,8 +81,6 @@ class ReplicaManagerTest {
 
   @Test
   void shardThatARecoveredLayoutLacksIsClosedAndKept() {
-    TestEvidence.startEpoch(evidence, EPOCH);
-
     adoptLayout(createLayout(EPOCH, 0));
 
     assertThat(calls).containsExactly("close 2");
@@ -93,13 +89,21 @@ class ReplicaManagerTest {
   }
 
   @Test
-  void restartAfterAnEpochQuarantinesTheFilesOfASplitShard() {
-    TestEvidence.startEpoch(evidence, EPOCH);
+  void restartAfterAnEpochDeletesNoFiles() {
     layout = createLayout(EPOCH + 2, 1, 1).toBuilder().setFoundingShardCount(1).build();
 
     createManager(new LocalShards()).updateReplicas();
 
-    assertThat(calls).containsExactly("deleteGroup 1", "quarantineGroup 2");
+    assertThat(calls).containsExactly("quarantineGroup 1", "quarantineGroup 2");
+  }
+
+  @Test
+  void restoredEpochDoesNotKeepAReplicaThatMovesAway() {
+    TestEvidence.startEpoch(evidence, EPOCH);
+
+    adoptLayout(createLayout(6, 1, 0));
+
+    assertThat(calls).containsExactly("destroy 1");
   }
 
   private void adoptLayout(ClusterLayout next) {

@@ -153,6 +153,23 @@ class RootStateTest {
   }
 
   @Test
+  void snapshotOfARecoveryUndoesALostSweep() throws IOException {
+    RootState recovered = createStateWithRate();
+    recovered.table.setRecoveryEpoch(1_000_000);
+    recovered.table.setRevision(1_000_000);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (RootSnapshot snapshot = new RootSnapshot(recovered, List.of())) {
+      snapshot.writeTo(output);
+    }
+    RootState returning = createStateWithRate();
+    returning.applyEntry(9, RootEntry.newBuilder().setDropTombstonesThrough(8).build());
+
+    RootSnapshot.read(new ByteArrayInputStream(output.toByteArray())).replaceState(returning);
+
+    assertThat(returning.table.hasDroppedTombstonesAfter(0)).isFalse();
+  }
+
+  @Test
   void holdPolicyDoesNotOverwriteTheFunctionVersionThatItOvertakes() {
     RootState state = new RootState(new EvidenceTable());
     FunctionVersion.Builder version =

@@ -16,4 +16,8 @@ public final class TestEvidence {
   public static void startEpoch(EvidenceTable table, long epoch) {
     table.setRecoveryEpoch(epoch);
   }
+
+  public static void dropTombstones(EvidenceTable table, long revision) {
+    table.dropTombstones(revision);
+  }
 }

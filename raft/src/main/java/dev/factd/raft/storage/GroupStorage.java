@@ -113,7 +113,11 @@ public record GroupStorage(
 
   /** Returns the ids of the groups in the {@code groups} subdirectory of {@code dataDirectory}. */
   public static List<Integer> listGroupIds(Path dataDirectory) throws IOException {
-    return Disk.listFiles(dataDirectory.resolve("groups"), "\\d{1,9}").stream()
+    Path directory = dataDirectory.resolve("groups");
+    if (!Files.exists(directory)) {
+      return List.of();
+    }
+    return Disk.listFiles(directory, "\\d{1,9}").stream()
         .map(path -> Integer.valueOf(path.toFile().getName()))
         .toList();
   }

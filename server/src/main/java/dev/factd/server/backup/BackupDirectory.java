@@ -2,6 +2,7 @@ package dev.factd.server.backup;
 
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.common.collect.Comparators;
 import dev.factd.core.backup.BackupAnalyzer;
 import dev.factd.core.backup.InconsistentBackupException;
 import dev.factd.core.fact.ShardBackup;
@@ -17,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,7 +42,23 @@ public final class BackupDirectory {
       RootBackup root,
       LongSet danglingHashes,
       long highestVersion,
-      BackupSummary summary) {}
+      BackupSummary summary) {
+    /**
+     * Returns the microseconds since 1970. Only a clock can exceed the versions that were issued
+     * after the backup, also by the clusters of earlier restores: no counter is that fast.
+     */
+    long chooseBaseVersion(Instant now) throws IOException {
+      Instant newestTime =
+          Comparators.max(
+              Instant.EPOCH.plus(highestVersion, ChronoUnit.MICROS), summary.creationTime());
+      if (!now.isAfter(newestTime)) {
+        throw new IOException(
+            "this host's clock (%s) is behind the backup (%s), so versions could repeat; set the clock"
+                .formatted(now, newestTime));
+      }
+      return ChronoUnit.MICROS.between(Instant.EPOCH, now);
+    }
+  }
 
   private interface Decoder<T> {
     T decode(InputStream input) throws IOException;
@@ -113,9 +131,11 @@ public final class BackupDirectory {
     files.put(file.getFileName().toString(), Manifest.FileDigest.computeDigest(file));
   }
 
-  /** Checks the format version, checksums, completeness and consistency. */
-  public BackupSummary verifyBackup() throws IOException {
-    return readContents().summary();
+  /** Checks the format version, checksums, completeness, consistency and the clock. */
+  public BackupSummary verifyBackup(Instant now) throws IOException {
+    Contents contents = readContents();
+    contents.chooseBaseVersion(now);
+    return contents.summary();
   }
 
   Contents readContents() throws IOException {

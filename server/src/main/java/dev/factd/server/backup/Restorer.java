@@ -8,6 +8,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.node.InitialLayout;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
@@ -18,7 +19,6 @@ import dev.factd.server.runtime.LayoutFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -64,7 +64,7 @@ public final class Restorer {
       DataDirectory.checkIsEmpty(resolveDataDirectory(node.getId()));
     }
     BackupDirectory.Contents contents = backup.readContents();
-    long base = chooseBaseVersion(contents, now);
+    long base = contents.chooseBaseVersion(now);
     ClusterLayout layout = createLayout(contents.root().getHeader().getLayout());
     for (NodeInfo node : nodes) {
       DataDirectory.createPrivateDirectory(resolveDataDirectory(node.getId()));
@@ -93,31 +93,13 @@ public final class Restorer {
     return new Result(clusterId, base, contents.summary());
   }
 
-  /**
-   * Returns the microseconds since 1970. Only a clock can exceed the versions that were issued
-   * after the backup, also by the clusters of earlier restores: no counter is that fast.
-   */
-  private static long chooseBaseVersion(BackupDirectory.Contents contents, Instant now)
-      throws IOException {
-    Instant newestTime = Instant.EPOCH.plus(contents.highestVersion(), ChronoUnit.MICROS);
-    if (contents.summary().creationTime().isAfter(newestTime)) {
-      newestTime = contents.summary().creationTime();
-    }
-    if (!now.isAfter(newestTime)) {
-      throw new IOException(
-          "this host's clock (%s) is behind the backup (%s), so versions could repeat; set the clock"
-              .formatted(now, newestTime));
-    }
-    return ChronoUnit.MICROS.between(Instant.EPOCH, now);
-  }
-
   private ClusterLayout createLayout(ClusterLayout original) {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
-    return InitialLayout.createLayout(
-            nodes, Layouts.getShardMap(original).shardCount(), replicaCount)
-        .toBuilder()
+    ClusterLayout initial =
+        InitialLayout.createLayout(nodes, Layouts.getShardMap(original).shardCount(), replicaCount);
+    return ShardFounding.planNextLayout(initial, _ -> true).orElseThrow().toBuilder()
         .setFoundingShardCount(original.getFoundingShardCount())
         .setGeneration(LAYOUT_GENERATION)
         .setClusterUid(original.getClusterUid())

@@ -7,6 +7,7 @@ import com.google.common.base.Joiner;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.ShardMap;
 import dev.factd.raft.RaftSettings;
 import dev.factd.transport.Addresses;
 import java.net.InetAddress;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -181,6 +183,14 @@ public final class ServerOptions {
   Set<Integer> survivorIds = new HashSet<>();
 
   @Option(
+      names = "--accept-loss",
+      split = ",",
+      paramLabel = "SHARD",
+      description =
+          "With --force-members, on all listed nodes: starts these shards without their facts if no listed node has them.")
+  SortedSet<Integer> acceptedLossShards = new TreeSet<>();
+
+  @Option(
       names = "--enable-fault-injection",
       description = "For tests: injects the faults in <data directory>/../faults-<id>.properties.")
   public boolean isFaultInjectionEnabled;
@@ -202,6 +212,14 @@ public final class ServerOptions {
     checkArgument(
         !isDiskTrusted || survivorIds.isEmpty(),
         "--trust-disk and --force-members exclude each other; --force-members alone waits for no unlisted node");
+    checkArgument(
+        acceptedLossShards.isEmpty() || !survivorIds.isEmpty(),
+        "--accept-loss needs --force-members, with the ids of all nodes that still exist");
+    checkArgument(
+        acceptedLossShards.stream().allMatch(id -> id >= 0 && id < ShardMap.MAX_SHARD_COUNT),
+        "--accept-loss must list shards from 0 to %s, but is %s",
+        ShardMap.MAX_SHARD_COUNT - 1,
+        acceptedLossShards);
     checkArgument(
         !isInsecure || securityDirectory == null,
         "--insecure and --security-directory exclude each other");
@@ -291,6 +309,7 @@ public final class ServerOptions {
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         survivorIds,
+        List.copyOf(acceptedLossShards),
         isDiskTrusted);
   }
 
@@ -299,7 +318,10 @@ public final class ServerOptions {
     if (survivorIds.isEmpty()) {
       return isDiskTrusted ? "--trust-disk" : "";
     }
-    return "--force-members " + Joiner.on(',').join(new TreeSet<>(survivorIds));
+    Joiner joiner = Joiner.on(',');
+    return "--force-members "
+        + joiner.join(new TreeSet<>(survivorIds))
+        + (acceptedLossShards.isEmpty() ? "" : " --accept-loss " + joiner.join(acceptedLossShards));
   }
 
   public RaftSettings createRaftSettings() {

@@ -68,6 +68,7 @@ public record ClusterSettings(
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         Set.of(),
+        List.of(),
         isDiskTrusted);
   }
 }

@@ -84,6 +84,10 @@ public final class Replica implements ConsensusGroup {
     return groupId;
   }
 
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
   public boolean isLeader() {
     return role == Role.LEADER;
   }

@@ -91,6 +91,13 @@ class DelayedCallTest {
         UnsubscribeRequest request = UnsubscribeRequest.newBuilder().setName("billing").build();
         callWithHeldCopy(context, api -> api.unsubscribe(request));
         Subscriber subscriber = context.startSubscriber("billing");
+        // The subscription can commit without node 0, which then cannot win an election.
+        context.waitUntil(
+            () ->
+                context
+                    .getReplica(0, SHARD_GROUP)
+                    .getLastPosition()
+                    .isAtLeast(context.getReplica(SHARD_LEADER, SHARD_GROUP).getLastPosition()));
         laterLeaders.forEach(nodeId -> context.electLeader(SHARD_GROUP, nodeId));
 
         context.healNetwork();

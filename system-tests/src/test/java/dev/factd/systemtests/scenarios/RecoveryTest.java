@@ -1,5 +1,6 @@
 package dev.factd.systemtests.scenarios;
 
+import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
@@ -10,21 +11,27 @@ import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.factd.client.FactdClient;
+import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.systemtests.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The recovery flags, and the nodes and data directories that return after a recovery. */
 class RecoveryTest {
+  private static final String EMPTY_SHARD_TEXT = "no node that --force-members lists has a log";
+  private static final String LOST_SHARD_TEXT = "No running member has the facts of shard 1.";
+
   @TempDir Path directory;
 
   /** The survivor first has an old root log, and then an old shard log. */
@@ -186,6 +193,173 @@ class RecoveryTest {
     }
   }
 
+  /** The trusted shard may have lost a definition that a fact of another shard has read. */
+  @ConcurrentTest
+  void trustedShardBesideAnEmptyRootReplicaMakesEveryFactStale() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      LocalNode node = cluster.getProcesses().getNode(2);
+      client.put("rate", encodeNumber(1));
+      client.define(createDefinition("quote", "copy"));
+      repairQuote(cluster, 1);
+      node.kill();
+      MoreFiles.deleteRecursively(node.getDataDirectory().resolve("groups/0"));
+
+      node.restart("--trust-disk");
+
+      cluster.getProcesses().waitUntilReady(TIMEOUT);
+      assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+    }
+  }
+
+  /** Node 1 has the only files of a lost split, and is down from before the recovery. */
+  @ConcurrentTest
+  void lostSplitWaitsForTheOperatorAndARemovedNodeKeepsItsFiles() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getPinnedClients().getFirst();
+      LocalNode holder = cluster.getProcesses().startNewNode();
+      List<String> keys = loseSplit(cluster, holder, true);
+      client.removeNode(holder.getId());
+      waitUntil("node 1 has left", () -> client.getTopology().getNodesCount() == 1);
+
+      // At its second start, the node has saved the layout of the new epoch.
+      for (int startCount = 0; startCount < 2; startCount++) {
+        holder.restart();
+        waitUntil("node 1 exits", () -> !holder.isAlive());
+      }
+      assertThat(TestCluster.listGroupFiles(holder, 0, "log")).isNotEmpty();
+      assertThat(TestCluster.listGroupFiles(holder, 2, "log")).isNotEmpty();
+
+      waitForStatusText(cluster.getProcesses().getNode(0), LOST_SHARD_TEXT);
+      acceptLossOfSecondShard(cluster, keys);
+    }
+  }
+
+  @ConcurrentTest
+  void lostSplitContinuesOnANodeThatIsAddedAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getPinnedClients().getFirst();
+      LocalNode holder = cluster.getProcesses().startNewNode();
+      List<String> keys = loseSplit(cluster, holder, false);
+      waitForStatusText(cluster.getProcesses().getNode(0), LOST_SHARD_TEXT);
+
+      holder.restart();
+      client.addNode(holder.getNodeInfo());
+
+      waitForDefinitions(cluster, 2, keys);
+    }
+  }
+
+  /** The child first loses its files while the parent still has the facts, and then again. */
+  @ConcurrentTest
+  void emptyChildWaitsForTheOperatorAndImportsWhatItsParentHas() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      List<String> keys = defineAndSave(cluster);
+      splitFirstShard(cluster.getClient());
+
+      restoreDirectoryExceptGroups(node, 0);
+      node.restart("--trust-disk");
+      waitForStatusText(node, "shard 1: most voters have an empty disk");
+      node.restart("--force-members=0", "--accept-loss=1");
+      waitForDefinitions(cluster, 2, keys);
+
+      waitForHandoff(node, keys);
+      node.kill();
+      MoreFiles.deleteRecursively(node.getDataDirectory().resolve("groups/2"));
+      node.restart("--force-members=0");
+      waitForStatusText(node, EMPTY_SHARD_TEXT);
+      acceptLossOfSecondShard(cluster, keys);
+    }
+  }
+
+  @ConcurrentTest
+  void shardWhoseReplicasAreAllEmptyWaitsForTheOperatorAndReusesNoVersion() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      List<LocalNode> nodes = cluster.getProcesses().getNodes();
+      client.put("rate", encodeNumber(1));
+      client.define(createDefinition("quote", "copy"));
+      long lostVersion = repairQuote(cluster, 1);
+      nodes.forEach(LocalNode::kill);
+      for (LocalNode node : nodes) {
+        MoreFiles.deleteRecursively(node.getDataDirectory().resolve("groups/1"));
+      }
+
+      restartNodes(nodes);
+      waitForStatusText(nodes.getFirst(), "shard 0: most voters have an empty disk");
+      restartNodes(nodes, "--force-members=0,1,2");
+      waitForStatusText(nodes.getFirst(), "shard 0: " + EMPTY_SHARD_TEXT);
+      assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(1)).lookup("quote"))
+          .isInstanceOf(RetryableException.class);
+      restartNodes(nodes, "--force-members=0,1,2", "--accept-loss=0");
+
+      assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
+      client.define(createDefinition("quote", "copy"));
+      assertThat(repairQuote(cluster, 1)).isGreaterThan(lostVersion);
+    }
+  }
+
+  private static List<String> defineAndSave(TestCluster cluster) throws IOException {
+    List<String> keys = createKeys("quote/", 20);
+    cluster.getClient().defineAll(createDefinitions(keys, "copy"));
+    cluster.getProcesses().getNode(0).saveDataDirectory();
+    return keys;
+  }
+
+  /**
+   * Gives node 0 the parent of a split, {@code holder} the child, and the root log neither. The
+   * files are moved, because the planner's choice of nodes depends on the timing of heartbeats.
+   */
+  private List<String> loseSplit(TestCluster cluster, LocalNode holder, boolean isHolderMember)
+      throws Exception {
+    LocalNode survivor = cluster.getProcesses().getNode(0);
+    List<String> keys = defineAndSave(cluster);
+    splitFirstShard(cluster.getClient());
+    waitForHandoff(survivor, keys);
+    survivor.kill();
+    Path splitGroups =
+        Files.move(
+            survivor.getDataDirectory().resolve("groups"), directory.resolve("split-groups"));
+    survivor.restoreDataDirectory();
+    if (isHolderMember) {
+      survivor.restart();
+      cluster.getClient().addNode(holder.getNodeInfo());
+      cluster.getProcesses().waitUntilReady(List.of(holder), TIMEOUT);
+      survivor.kill();
+    }
+    waitUntil("node 1 has a data directory", () -> holder.fetchStatus().isPresent());
+    holder.kill();
+    replaceGroup(survivor, 1, splitGroups);
+    replaceGroup(holder, 2, splitGroups);
+    survivor.restart("--trust-disk");
+    return keys;
+  }
+
+  private static void waitForHandoff(LocalNode node, List<String> keys) {
+    waitUntil(
+        "shard 0 has deleted the moved facts",
+        () ->
+            node.fetchStatus()
+                .filter(status -> status.getShards(0).getFactCount() < keys.size())
+                .isPresent());
+  }
+
+  private static void acceptLossOfSecondShard(TestCluster cluster, List<String> keys)
+      throws IOException {
+    FactdClient client = cluster.getPinnedClients().getFirst();
+    LocalNode node = cluster.getProcesses().getNode(0);
+    assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(1)).lookupAll(keys))
+        .isInstanceOf(RetryableException.class);
+
+    node.restart("--force-members=0", "--accept-loss=1");
+
+    assertThat(client.lookupAll(keys))
+        .anyMatch(result -> result.getStatus() == FACT_STATUS_NOT_FOUND);
+    client.defineAll(createDefinitions(keys, "copy"));
+    waitForDefinitions(cluster, 2, keys);
+  }
+
   private static void waitForDefinitions(TestCluster cluster, int shardCount, List<String> keys) {
     FactdClient client = cluster.getPinnedClients().getFirst();
     waitUntilAsserted(
@@ -219,16 +393,22 @@ class RecoveryTest {
     Path currentCopy = Files.move(groupsDirectory, directory.resolve("current-groups"));
     node.restoreDataDirectory();
     for (int groupId : groupIds) {
-      Path groupDirectory = groupsDirectory.resolve(Integer.toString(groupId));
-      MoreFiles.deleteRecursively(Files.createDirectories(groupDirectory));
-      Files.move(currentCopy.resolve(Integer.toString(groupId)), groupDirectory);
+      replaceGroup(node, groupId, currentCopy);
     }
     MoreFiles.deleteRecursively(currentCopy);
   }
 
-  private static void restartNodes(List<LocalNode> nodes) throws IOException {
+  private static void replaceGroup(LocalNode node, int groupId, Path sourceGroups)
+      throws IOException {
+    Path groupDirectory = node.getDataDirectory().resolve("groups/" + groupId);
+    MoreFiles.deleteRecursively(Files.createDirectories(groupDirectory));
+    Files.move(sourceGroups.resolve(Integer.toString(groupId)), groupDirectory);
+  }
+
+  private static void restartNodes(List<LocalNode> nodes, String... flags) throws IOException {
+    nodes.forEach(LocalNode::kill);
     for (LocalNode node : nodes) {
-      node.restart();
+      node.restart(flags);
     }
   }
 

@@ -1,0 +1,83 @@
+package dev.factd.core.placement;
+
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.EntryPosition;
+import dev.factd.core.wire.Placement;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/**
+ * Records in the layout that a shard has a log, as pure functions. From then on, replicas that are
+ * all empty have lost the shard's facts, and do not found it again.
+ */
+public final class ShardFounding {
+  /** Every log that has an entry is at least as recent as this. */
+  public static final EntryPosition FIRST_POSITION =
+      EntryPosition.newBuilder().setTerm(1).setIndex(1).build();
+
+  private ShardFounding() {}
+
+  public static boolean isFounded(Placement placement) {
+    return placement.getReplicasPosition().getIndex() > 0;
+  }
+
+  /**
+   * Returns the layout of the next generation, or empty if every serving shard is recorded.
+   *
+   * @param isServing whether a shard has a leader that has completed any import
+   */
+  public static Optional<ClusterLayout> planNextLayout(
+      ClusterLayout layout, IntPredicate isServing) {
+    ClusterLayout.Builder next = null;
+    for (int shard = 0; shard < Layouts.getShardMap(layout).shardCount(); shard++) {
+      boolean isRecorded = isFounded(layout.getShards(shard));
+      if ((isRecorded && !layout.getAcceptedLossShardsList().contains(shard))
+          || !isServing.test(shard)) {
+        continue;
+      }
+      if (next == null) {
+        next = layout.toBuilder().setGeneration(layout.getGeneration() + 1);
+      }
+      if (!isRecorded) {
+        next.getShardsBuilder(shard).setReplicasPosition(FIRST_POSITION);
+      }
+      List<Integer> remaining = Layouts.subtract(next.getAcceptedLossShardsList(), List.of(shard));
+      next.clearAcceptedLossShards().addAllAcceptedLossShards(remaining);
+    }
+    return Optional.ofNullable(next).map(ClusterLayout.Builder::build);
+  }
+
+  /**
+   * Returns the layout that starts a recovery epoch, in which {@code acceptedShards} may start
+   * without their facts. Those, and a pending shard, get new replicas if no member has one.
+   */
+  public static ClusterLayout acceptLoss(ClusterLayout layout, List<Integer> acceptedShards) {
+    ClusterLayout.Builder next =
+        layout.toBuilder().clearAcceptedLossShards().addAllAcceptedLossShards(acceptedShards);
+    int routedCount = Layouts.getShardMap(layout).shardCount();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      if (shard < routedCount && !acceptedShards.contains(shard)) {
+        continue;
+      }
+      if (hasMemberHost(layout, shard)) {
+        if (acceptedShards.contains(shard)) {
+          next.getShardsBuilder(shard).clearReplicasPosition();
+        }
+        continue;
+      }
+      List<Integer> replicas =
+          Layouts.listNodeIds(layout).stream().limit(layout.getReplicaCount()).toList();
+      next.setShards(shard, Placement.newBuilder().addAllReplicas(replicas));
+      if (shard == routedCount) {
+        next.setIsPendingShardRecovering(false);
+      }
+    }
+    return next.build();
+  }
+
+  /** Returns false if a forced membership has dropped every node with a replica of the shard. */
+  public static boolean hasMemberHost(ClusterLayout layout, int shard) {
+    return !layout.getLostNodesList().containsAll(Layouts.listHosts(layout.getShards(shard)));
+  }
+}
