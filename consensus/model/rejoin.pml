@@ -13,6 +13,7 @@
  *   MAX_TERM     the last term in which a leader is elected
  *   MANY_EMPTY   any number of disks may be empty at once, and none is old
  *   FORCE        node 0 has been forced to be the only voter; the dropped nodes 1 and 2 start again
+ *   FOUNDING     the group is new; a node that has run since then opens it without a query
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -47,6 +48,7 @@ byte newest_entry = 1, committed_entry = 1, restart_count;
 byte term[NODE_COUNT], last_entry[NODE_COUNT], lower_bound[NODE_COUNT];
 /* Sets of nodes. */
 byte leaders = 1, querying, damaged, dropped, knows_epoch, joined = FOUNDERS, without_layout;
+byte never_opened;
 byte node, other, chosen, best, responders, empty_nodes;
 
 inline append_entry(new_voters, old_voters) {
@@ -80,18 +82,19 @@ inline elect_leader() {
   fi
 }
 
-/* Adds, promotes, removes or demotes any one node, so it covers every failure detector. */
+/* Adds, promotes, removes or demotes any one node, so it covers every failure detector. A
+   new voter may lag, or may have lost its disk since it caught up. */
 inline change_members() {
   best = voters[last_entry[node]];
   select (other : 0 .. NODE_COUNT - 1);
   chosen = best ^ BIT(other);
   if
   :: outgoing[last_entry[node]] != 0 -> append_entry(best, 0)
-  :: outgoing[last_entry[node]] == 0 && other != node &&
+  :: outgoing[last_entry[node]] == 0 &&
 #ifndef NO_MINIMUM_QUORUM
      COUNT(chosen) >= 2 &&
 #endif
-     (HAS(best, other) || last_entry[other] == last_entry[node]) -> append_entry(chosen, best)
+     other != node -> append_entry(chosen, best)
   :: else
   fi
 }
@@ -132,6 +135,11 @@ inline restart_nodes(set) {
   querying = querying | (set);
   leaders = leaders & ~(set);
   joined = joined & ~(set);
+#ifdef NO_FIRST_RUN_ONLY
+  never_opened = never_opened | (set);
+#else
+  never_opened = never_opened & ~(set);
+#endif
   FOR_EACH_NODE { lower_bound[other] = (HAS(set, other) -> 0 : lower_bound[other]) }
 }
 
@@ -182,6 +190,12 @@ inline query_positions() {
     empty_nodes = empty_nodes | (term[other] == 0 -> BIT(other) : 0)
   }
   if
+#ifdef FOUNDING
+  :: best == 0 && (FOUNDERS & ~responders) == 0 ->
+     querying = querying & ~BIT(node);
+     FOR_EACH_NODE { term[node] = (term[other] > term[node] -> term[other] : term[node]) }
+     term[node] = (term[node] == 0 -> 1 : term[node])
+#endif
   :: (best != 0 &&
 #ifdef NO_COMMITTED_DEMOTION
      IS_QUORUM(responders, best)
@@ -232,6 +246,10 @@ active proctype run_group() {
 #ifdef FORCE
     force_members();
 #endif
+#ifdef FOUNDING
+    FOR_EACH_NODE { term[other] = 0; last_entry[other] = 0 }
+    newest_entry = 0; committed_entry = 0; leaders = 0; querying = FOUNDERS; never_opened = FOUNDERS;
+#endif
     other = 0
   }
 end:
@@ -253,7 +271,11 @@ end:
           restart_nodes(best);
           damage_disk()
        :: HAS(without_layout, node) -> receive_layout()
-       :: HAS(querying & ~without_layout, node) -> query_positions()
+       :: HAS(never_opened, node) ->
+          never_opened = never_opened & ~BIT(node);
+          querying = querying & ~BIT(node);
+          term[node] = (term[node] == 0 -> 1 : term[node])
+       :: HAS(querying & ~without_layout & ~never_opened, node) -> query_positions()
        :: else
        fi;
        FOR_EACH_NODE {

@@ -16,6 +16,11 @@ public record CommittedMembers(
     this(members, position, List.of(), (members.voters().size() - 1) | 1);
   }
 
+  /** Returns whether {@code nodeId} is a voter of a group that is not known to have a log. */
+  public boolean isFoundingVoter(int nodeId) {
+    return position.equals(LogPosition.EMPTY) && members.voters().contains(nodeId);
+  }
+
   public static CommittedMembers createFounding(Members members) {
     return new CommittedMembers(members, LogPosition.EMPTY);
   }

@@ -33,9 +33,11 @@ public interface ConsensusFactory {
   void quarantineGroup(int groupId);
 
   /**
-   * Declares that a group was created during this run of the node, so no recovery flag concerns it.
+   * Declares that a group was created during this run of the node. No recovery flag concerns it,
+   * and its first replica here has forgotten nothing, so a majority of such replicas founds the
+   * group.
    */
-  default void markNewGroup(int groupId) {}
+  void markNewGroup(int groupId);
 
   /** Returns the ids of the groups that have files on this node. It reads one directory. */
   List<Integer> listStoredGroupIds();

@@ -1,5 +1,7 @@
 package dev.factd.consensus;
 
+import java.util.List;
+
 /** One node's replica of a replicated log. Methods do not block, and any thread may call them. */
 public interface ConsensusGroup {
   /** The result of {@link #getVotingTerm} while the replica has not caught up. */
@@ -26,15 +28,19 @@ public interface ConsensusGroup {
   /** Returns what recovery waits for, or an empty string if the replica has caught up. */
   String describeRecovery();
 
-  /** Hands leadership to a voter. Does nothing unless this replica leads. */
-  void transferLeadership(int nodeId);
+  /**
+   * Hands leadership to the first of {@code candidateIds} that is a voter and has caught up, and to
+   * which no transfer has just failed. Does nothing unless this replica leads.
+   */
+  void transferLeadership(List<Integer> candidateIds);
 
   /**
-   * Starts one step from the current members toward {@code target}: it updates the learners, or
-   * adds one voter after it has caught up, or removes one voter, adding before removing. A leader
-   * that must remove itself transfers its leadership. Does nothing unless this replica leads and
-   * the previous step has been reported through {@link StateMachine#onMembersChange} or has failed.
-   * The caller repeats the call until the members equal {@code target}.
+   * Starts one step from the current members toward {@code target}. A new voter is first a learner,
+   * and is promoted once it has caught up. A voter that {@code target} omits stays until then; one
+   * that it lists as a learner is demoted at once. A leader that must remove itself transfers its
+   * leadership. Does nothing unless this replica leads and the previous step has been reported
+   * through {@link StateMachine#onMembersChange} or has failed. The caller repeats the call until
+   * the members equal {@code target}.
    */
   void changeMembers(Members target);
 

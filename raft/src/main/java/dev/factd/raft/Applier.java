@@ -147,7 +147,7 @@ final class Applier extends StateMachineAdapter {
       isLeaderStartPending = true;
     } else {
       // A leadership transfer has timed out. The state machine cannot lead twice in one term.
-      thread.execute(() -> leadership.replaceTerm(term));
+      thread.execute(() -> leadership.onTransferTimeout(term));
     }
   }
 

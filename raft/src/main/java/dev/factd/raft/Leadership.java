@@ -2,20 +2,23 @@ package dev.factd.raft;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.MemberSteps;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.rpc.FollowerBatcher;
+import dev.factd.raft.rpc.FollowerPositions;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Peers;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** What a replica does as the leader. Runs on the group thread unless a method says otherwise. */
 final class Leadership {
@@ -32,12 +35,15 @@ final class Leadership {
 
   final LearnerBatcher learners;
   final FollowerBatcher followers;
+  final FollowerPositions positions = new FollowerPositions();
 
   private final int nodeId;
   private final RaftNode node;
   private final GroupChannel channel;
   private final Delivery delivery;
   private final GroupThread thread;
+  private final TransferBackoff transferBackoff = new TransferBackoff();
+  private int transferTargetId;
 
   // Batched learners get commit notices until the last large entry is announced.
   private volatile long lastLargeEntryIndex;
@@ -113,22 +119,44 @@ final class Leadership {
     }
   }
 
-  /** A transfer to a node that does not answer would stop appends for the election timeout. */
-  void transferTo(int voter) {
-    long term = node.readState().term();
-    if (voter != nodeId
-        && channel.isConnected(voter)
-        && !channel.isSilent(voter)
-        && node.transferLeadershipTo(Peers.toPeerId(voter)).isOk()) {
+  /**
+   * Transfers to the first of {@code candidateIds} that is a voter and has caught up. Any other
+   * would stop appends for the election timeout, and then end the term.
+   */
+  void transferToFirstOf(List<Integer> candidateIds) {
+    ReplicaState state = node.readState();
+    OptionalInt voter =
+        candidateIds.stream()
+            .mapToInt(Integer::intValue)
+            .filter(id -> state.membership().members().voters().contains(id))
+            .filter(id -> isCaughtUp(id) && transferBackoff.allowsTransfer(id, System.nanoTime()))
+            .findFirst();
+    if (voter.isPresent() && node.transferLeadershipTo(Peers.toPeerId(voter.getAsInt())).isOk()) {
+      transferTargetId = voter.getAsInt();
       // SOFAJRaft drops entries during a transfer, and accepts later ones if it fails.
       synchronized (this) {
-        if (openTerm == term) {
+        if (openTerm == state.term()) {
           open(NO_TERM);
         }
       }
       // The transfer waits until voter has the whole log.
       followers.flushMessages();
     }
+  }
+
+  /** Replaces {@code term}, in which the last transfer has timed out. */
+  void onTransferTimeout(long term) {
+    transferBackoff.recordFailure(transferTargetId, System.nanoTime());
+    replaceTerm(term);
+  }
+
+  /** Each term starts with a configuration entry, and so does each node's membership. */
+  private boolean isCaughtUp(int memberId) {
+    LogPosition configurationEntry =
+        new LogPosition(node.readState().term(), node.readConfiguration().getId().getIndex());
+    return channel.isConnected(memberId)
+        && !channel.isSilent(memberId)
+        && positions.isCaughtUp(memberId, configurationEntry, node.getCommitIndex());
   }
 
   /** Steps down from {@code term} and campaigns again. */
@@ -149,8 +177,8 @@ final class Leadership {
   }
 
   /**
-   * Starts one step toward {@code target}. SOFAJRaft cannot change a node's role in one step, so a
-   * node leaves the learners before it joins the voters, and the reverse.
+   * Starts one step toward {@code target}. The caller learns the outcome through onMembersChange,
+   * and repeats a step that failed.
    */
   void changeMembers(Members target) {
     Membership membership = node.readState().membership();
@@ -160,33 +188,15 @@ final class Leadership {
         || !current.equals(delivery.getReportedMembers())) {
       return;
     }
-    List<Integer> voters = current.voters();
-    List<Integer> learners = subtract(target.learners(), voters);
-    List<Integer> joining = subtract(target.voters(), voters);
-    List<Integer> leaving = subtract(subtract(voters, target.voters()), List.of(nodeId));
-    if (!learners.equals(current.learners())) {
-      startChange(voters, learners);
-    } else if (!joining.isEmpty()) {
-      int voter = sortConnectedFirst(joining).getFirst();
-      startChange(Stream.concat(voters.stream(), Stream.of(voter)).toList(), learners);
-    } else if (!leaving.isEmpty()) {
-      startChange(subtract(voters, List.of(sortConnectedFirst(leaving).getLast())), learners);
-    } else if (!target.voters().contains(nodeId)) {
-      transferTo(sortConnectedFirst(target.voters()).getFirst());
+    Members next = MemberSteps.planNextStep(current, target, nodeId, this::isCaughtUp);
+    Optional<Integer> promotedId =
+        current.learners().stream().filter(next.voters()::contains).findAny();
+    if (!next.voters().contains(nodeId)) {
+      transferToFirstOf(target.voters());
+    } else if (promotedId.isPresent()) {
+      node.promoteLearner(Peers.toPeerId(promotedId.get()));
+    } else if (!next.equals(current)) {
+      node.changePeers(Peers.toConfiguration(next), status -> {});
     }
-  }
-
-  /** The caller learns the outcome through onMembersChange, and repeats a step that failed. */
-  private void startChange(List<Integer> voters, List<Integer> learners) {
-    node.changePeers(Peers.toConfiguration(new Members(voters, learners)), status -> {});
-  }
-
-  private List<Integer> sortConnectedFirst(List<Integer> nodeIds) {
-    Set<Integer> connected = new HashSet<>(nodeIds.stream().filter(channel::isConnected).toList());
-    return nodeIds.stream().sorted(Comparator.comparing(id -> !connected.contains(id))).toList();
-  }
-
-  private static List<Integer> subtract(List<Integer> nodeIds, List<Integer> excluded) {
-    return nodeIds.stream().filter(id -> !excluded.contains(id)).toList();
   }
 }

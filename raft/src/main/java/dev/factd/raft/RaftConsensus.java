@@ -55,6 +55,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
 
   // Guarded by this.
   private final Set<Integer> newGroupIds = new HashSet<>();
+  private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
   private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
@@ -125,7 +126,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             override == null ? groupContext : context.withOverride(override),
             new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
     groups.put(groupId, group);
-    group.start(previous == null ? deletion : previous.stop(false));
+    boolean isFounder =
+        neverOpenedGroupIds.remove(groupId)
+            && override == null
+            && knownMembers.isFoundingVoter(context.nodeId());
+    group.start(previous == null ? deletion : previous.stop(false), isFounder);
     return group;
   }
 
@@ -155,6 +160,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   @Override
   public synchronized void markNewGroup(int groupId) {
     newGroupIds.add(groupId);
+    neverOpenedGroupIds.add(groupId);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -37,8 +38,8 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   /** Opens the replica once the previous replica of the same group has released its files. */
-  synchronized void start(CompletableFuture<?> predecessor) {
-    openReplica(predecessor, context, false);
+  synchronized void start(CompletableFuture<?> predecessor, boolean isDiskCurrent) {
+    openReplica(predecessor, context, isDiskCurrent);
   }
 
   private synchronized void openReplica(
@@ -171,8 +172,8 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   @Override
-  public void transferLeadership(int nodeId) {
-    runOnReplica(target -> target.getLeadership().transferTo(nodeId));
+  public void transferLeadership(List<Integer> candidateIds) {
+    runOnReplica(target -> target.getLeadership().transferToFirstOf(candidateIds));
   }
 
   @Override

@@ -241,7 +241,8 @@ final class Replica {
 
   private NodeOptions createOptions() {
     NodeOptions options =
-        new TransportNodeOptions(channel, leadership.followers, rejoin::mayCampaign);
+        new TransportNodeOptions(
+            channel, leadership.followers, leadership.positions, rejoin::mayCampaign);
     options.setFsm(applier);
     options.setServiceFactory(new StorageFactory());
     options.setInitialConf(Peers.toConfiguration(definition.knownMembers().members()));
@@ -249,7 +250,7 @@ final class Replica {
     options.setSnapshotIntervalSecs(0);
     options.setElectionTimeoutMs(ElectionTrigger.TIMEOUT_MILLIS);
     options.setLeaderLeaseTimeRatio(100);
-    options.setCatchupMargin(256);
+
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);
     options.setSharedStepDownTimer(true);

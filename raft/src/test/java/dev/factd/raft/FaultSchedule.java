@@ -151,7 +151,7 @@ final class FaultSchedule {
       }
       case HEAL -> healNetwork();
       case TRANSFER_LEADERSHIP ->
-          NODE_IDS.forEach(id -> cluster.getNode(id).group().transferLeadership(nodeId));
+          NODE_IDS.forEach(id -> cluster.getNode(id).group().transferLeadership(List.of(nodeId)));
       case RESTART, RESTART_WITH_EMPTY_DISK, RESTART_WITH_OLD_DISK -> restartNode(fault, nodeId);
     }
   }

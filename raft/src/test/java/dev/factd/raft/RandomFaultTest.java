@@ -82,7 +82,7 @@ class RandomFaultTest {
         cluster.crashNodes(0, 1, 2, 3, 4);
         cluster.startNodes(0, 1, 2, 3, 4);
       }
-      case 4 -> cluster.getNode(nodeId).group().transferLeadership(random.nextInt(5));
+      case 4 -> cluster.getNode(nodeId).group().transferLeadership(List.of(random.nextInt(5)));
       default -> {
         List<Integer> nodeIds = new ArrayList<>(NODE_IDS);
         Collections.shuffle(nodeIds, random);

@@ -148,7 +148,7 @@ class ReplicationTest {
       long oldTerm = cluster.getLeaderTerm(0);
       cluster.getNode(0).node().transport.injectFaults(Set.of(2), 0);
       cluster.getNode(2).node().transport.injectFaults(Set.of(0, 1), 0);
-      cluster.getNode(0).group().transferLeadership(2);
+      cluster.getNode(0).group().transferLeadership(List.of(2));
       await().until(() -> !cluster.getState(0).isLeader);
       await()
           .until(
@@ -200,7 +200,7 @@ class ReplicationTest {
       cluster.isolateNode(2);
       await().until(() -> cluster.getNode(0).node().transport.isSilent(2));
 
-      cluster.getNode(0).group().transferLeadership(2);
+      cluster.getNode(0).group().transferLeadership(List.of(2));
 
       assertRemainsTrue(() -> cluster.getState(0).isLeader);
     }

@@ -220,7 +220,7 @@ final class TestCluster implements AutoCloseable {
     await()
         .until(
             () -> {
-              nodes.values().forEach(running -> running.group.transferLeadership(nodeId));
+              nodes.values().forEach(running -> running.group.transferLeadership(List.of(nodeId)));
               return findLeader().equals(Optional.of(nodeId));
             });
   }

@@ -171,6 +171,8 @@ final class OutboundLink {
   }
 
   private final class OutboundConnection extends Connection {
+    private final long attemptNanos = System.nanoTime();
+
     OutboundConnection() {
       super(transport);
     }
@@ -186,6 +188,7 @@ final class OutboundLink {
         throw new ProtocolException(
             "the peer has node id " + hello.senderId() + ", expected " + peer.getNodeId());
       }
+      peer.getProcesses().recordHello(hello, attemptNanos, System.nanoTime());
       session = createSession(connectedChannel, hello.processId());
       peer.onLaneConnected();
     }

@@ -15,6 +15,7 @@ final class Peer {
   private final int nodeId;
   private final InetSocketAddress address;
   private final List<OutboundLink> links;
+  private final ProcessHistory processes = new ProcessHistory();
   private volatile boolean isConnected;
   private int connectedLaneCount;
   private boolean isRefusalReportable;
@@ -33,6 +34,10 @@ final class Peer {
 
   InetSocketAddress getAddress() {
     return address;
+  }
+
+  ProcessHistory getProcesses() {
+    return processes;
   }
 
   boolean isConnected() {

@@ -34,10 +34,17 @@ final class PeerTable {
     return peer != null && peer.isConnected();
   }
 
-  /** Throws if another process than the sender of {@code hello} answers at its node's address. */
+  /**
+   * Throws if another process than the sender of {@code hello} has its node's address, or took it
+   * since.
+   */
   void verifyProcess(Hello hello) throws ProtocolException {
     Peer peer = peers.get(hello.senderId());
-    if (peer != null && peer.getLink(hello.lane()).isConnectedToOtherProcess(hello.processId())) {
+    if (peer == null) {
+      return;
+    }
+    peer.getProcesses().verifyIsNotReplaced(hello);
+    if (peer.getLink(hello.lane()).isConnectedToOtherProcess(hello.processId())) {
       throw new ProtocolException(
           "another process runs as node "
               + hello.senderId()

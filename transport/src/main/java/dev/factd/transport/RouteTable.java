@@ -27,7 +27,10 @@ public final class RouteTable {
   /** A path is replaced by one that has answered a probe this many ticks newer. */
   private static final int MIN_LEAD_TICKS = 3;
 
-  /** The same for replacing a relay. All paths to a peer with packet loss stall in turn. */
+  /**
+   * The same for replacing a relay that still sends. All paths to a peer with packet loss stall in
+   * turn.
+   */
   private static final int MIN_RELAY_LEAD_TICKS = 10;
 
   /** The direct link is used again after it has kept up with the relay for this long. */
@@ -120,6 +123,8 @@ public final class RouteTable {
     int unansweredTickCount;
     int remainingProbingTicks;
     long firstProbeTick;
+    // The last tick before which a message arrived on the direct link.
+    long lastReceivedTick;
     // The last tick at which the direct link lagged behind the relay.
     long lastLagTick;
 
@@ -135,6 +140,10 @@ public final class RouteTable {
       unansweredTickCount = hasReceived ? 0 : unansweredTickCount + (hasSent ? 1 : 0);
       int silentTicks = hasReceived ? 0 : silentTickCount + (hasSent ? 1 : 0);
       silentTickCount = silentTicks;
+
+      if (hasReceived) {
+        lastReceivedTick = currentTick;
+      }
       if (hasReceivedRelayedProbe
           || (hasSent && (isRelayed() || unansweredTickCount >= MAX_UNANSWERED_TICKS))) {
         if (remainingProbingTicks == 0) {
@@ -155,7 +164,7 @@ public final class RouteTable {
       answeredTicks.forEach(
           (hopId, tick) -> {
             if (tick - getAnsweredTick(nextHopId)
-                >= (isRelayed() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
+                >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
               setNextHop(hopId);
             }
           });
@@ -196,6 +205,10 @@ public final class RouteTable {
 
     private boolean isRelayed() {
       return nextHopId != targetId;
+    }
+
+    private boolean hasLiveRelay() {
+      return isRelayed() && currentTick - getRoute(nextHopId).lastReceivedTick < MIN_LEAD_TICKS;
     }
 
     private void setNextHop(int hopId) {

@@ -79,6 +79,13 @@ final class PeerTransportTest {
       assertThat(events.take()).isEqualTo("connected " + otherId);
     }
 
+    void waitForEvent(String expected) throws InterruptedException {
+      String event = events.take();
+      while (!event.equals(expected)) {
+        event = events.take();
+      }
+    }
+
     void close() {
       nodes.remove(this);
       transport.close();
@@ -335,15 +342,45 @@ final class PeerTransportTest {
     TestNode node = new TestNode(1);
     TestNode original = new TestNode(0);
     node.connectTo(original);
-    try (Socket socket = new Socket(LOOPBACK, node.port)) {
-      Hello hello = new Hello("test", 0, 0, 0, Lane.BULK, formatAddress(original.port));
-      writeFrames(socket, hello, new Frame(CHANNEL, new byte[0]));
 
+    assertIsRefused(node, new Hello("test", 0, 0, 0, Lane.BULK, formatAddress(original.port)));
+    node.transport.send(0, Lane.BULK, CHANNEL, new byte[0]);
+    assertThat(original.messages.take().senderId()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAProcessThatReturnsAfterAnotherHadItsAddress() throws Exception {
+    TestNode node = new TestNode(1);
+    int port = reservePort();
+    Hello hello = new Hello("test", 0, 0, 7, Lane.BULK, formatAddress(port));
+    try (ServerSocket suspended = new ServerSocket()) {
+      suspended.setReuseAddress(true);
+      suspended.bind(new InetSocketAddress(LOOPBACK, port));
+      node.transport.setPeerAddresses(Map.of(0, formatAddress(port)));
+      List<Socket> lanes = new ArrayList<>();
+      while (lanes.size() < Lane.values().length) {
+        lanes.add(suspended.accept());
+        writeFrames(lanes.getLast(), hello);
+      }
+      assertThat(node.events.take()).isEqualTo("connected 0");
+      for (Socket lane : lanes) {
+        lane.close();
+      }
+    }
+    TestNode successor = new TestNode(0, port);
+    node.waitForEvent("connected 0");
+    successor.close();
+    node.waitForEvent("refused 0");
+
+    assertIsRefused(node, hello);
+  }
+
+  private static void assertIsRefused(TestNode node, Hello hello) throws IOException {
+    try (Socket socket = new Socket(LOOPBACK, node.port)) {
+      writeFrames(socket, hello, new Frame(CHANNEL, new byte[0]));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     assertThat(node.messages).isEmpty();
-    node.transport.send(0, Lane.BULK, CHANNEL, new byte[0]);
-    assertThat(original.messages.take().senderId()).isEqualTo(1);
   }
 
   @Test

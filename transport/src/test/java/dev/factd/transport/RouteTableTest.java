@@ -74,6 +74,16 @@ final class RouteTableTest {
   }
 
   @Test
+  void leavesAFailedRelayBeforeItsPeerCountsAsSilent() {
+    isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
+    runTicks(10);
+    isLinkBroken = (senderId, _) -> senderId >= 2;
+    runTicks(4);
+
+    assertThat(runTicks(100)).isZero();
+  }
+
+  @Test
   void ignoresAReplyToAProbeFromBeforeARestart() {
     isLinkBroken = (senderId, _) -> senderId == 1;
     runTicks(3);

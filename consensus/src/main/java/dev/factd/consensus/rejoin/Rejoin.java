@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every founding voter stores a term before the group elects its first leader. From then on, a
  * voter with empty storage has lost its data, and a majority of such voters never forms a quorum.
+ * Only voters that have run since the group was created need no query, and wait for no other.
  *
  * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
  * the entries that replaced its old configuration. So a replica whose log is older than the members
@@ -129,8 +130,9 @@ public final class Rejoin {
     round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, Set.of()));
   }
 
-  /** Takes the disk as current, because this process has written it. */
+  /** Takes the disk as current, because this process has written it or the group is new. */
   public void trustDisk() {
+    host.adoptTerm(1);
     setLowerBound(newestState.membership());
   }
 
@@ -406,8 +408,10 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
-    // Voters that are not restored may all have forgotten the change to the target voters.
+    // Voters that are not restored may all have forgotten the change to the target voters. A new
+    // voter has caught up before its promotion, so its log shows the change.
     Set<Integer> targets = round.listSilentNodes(knownMembers.targetVoters());
+    targets.removeAll(knownMembers.members().voters());
     if (!targets.isEmpty()
         && knownMembers.members().voters().size() > 1
         && round.hasMatchingMajority(

@@ -65,6 +65,7 @@ final class LayoutController {
 
   void tick() {
     if (!mayPropose()) {
+      addMissingLearners();
       return;
     }
     ClusterLayout layout = root.getLayout();
@@ -99,6 +100,19 @@ final class LayoutController {
     } else if (!observation.equals(plannedObservation)) {
       plannedObservation = observation;
       LayoutPlanner.planNextLayout(layout, observation).ifPresent(this::proposeLayout);
+    }
+  }
+
+  /**
+   * A voter is no member between its removal and its return as a learner. A barrier may need that
+   * node, which answers none until it gets the log, so this step cannot wait for a barrier.
+   */
+  private void addMissingLearners() {
+    if (root.getLeadership() != null) {
+      Members target = Layouts.addMissingLearners(root.getMembers(), root.getLayout());
+      if (!target.equals(root.getMembers())) {
+        root.getGroup().changeMembers(target);
+      }
     }
   }
 

@@ -4,10 +4,11 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.Leadership;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,26 +52,27 @@ final class LeadershipHandover {
     transferGroup(
         member.root.getLeadership(),
         isEligible,
-        voter -> member.root.getGroup().transferLeadership(voter));
+        voters -> member.root.getGroup().transferLeadership(voters));
   }
 
-  /** Selects the eligible voter that leads the fewest groups. */
+  /** Prefers the eligible voters that lead the fewest groups. */
   private void transferGroup(
-      @Nullable Leadership leadership, IntPredicate isEligible, IntConsumer transfer) {
+      @Nullable Leadership leadership, IntPredicate isEligible, Consumer<List<Integer>> transfer) {
     if (leadership == null) {
       return;
     }
-    leadership.getVotersList().stream()
-        .filter(voter -> voter != member.getConfig().nodeId() && isEligible.test(voter))
-        .min(
-            Comparator.comparingInt(
-                voter ->
-                    member.directory.getLeadershipCount(voter)
-                        + transferCounts.getOrDefault(voter, 0)))
-        .ifPresent(
-            successor -> {
-              transferCounts.merge(successor, 1, Integer::sum);
-              transfer.accept(successor);
-            });
+    List<Integer> successors =
+        leadership.getVotersList().stream()
+            .filter(voter -> voter != member.getConfig().nodeId() && isEligible.test(voter))
+            .sorted(
+                Comparator.comparingInt(
+                    voter ->
+                        member.directory.getLeadershipCount(voter)
+                            + transferCounts.getOrDefault(voter, 0)))
+            .toList();
+    if (!successors.isEmpty()) {
+      transferCounts.merge(successors.getFirst(), 1, Integer::sum);
+      transfer.accept(successors);
+    }
   }
 }

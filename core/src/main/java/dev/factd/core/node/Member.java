@@ -99,7 +99,8 @@ final class Member implements ShardHost, RootListener {
     this.memoryLimits = new MemoryLimits(loop, root.getTable());
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
-    this.voterStatus = new VoterStatus(config.nodeId(), directory);
+    this.voterStatus =
+        new VoterStatus(config.nodeId(), directory, shard -> getLocalStore(shard) != null);
     this.controller = new LayoutController(root, directory, failureDetector);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
@@ -166,10 +167,7 @@ final class Member implements ShardHost, RootListener {
 
   /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */
   boolean isReady() {
-    return isServing()
-        && !isStopping
-        && replicas.hasCaughtUp()
-        && voterStatus.isConfirmed(loop.getNanoTime());
+    return isServing() && !isStopping && voterStatus.isConfirmed(loop.getNanoTime());
   }
 
   private void tick() {

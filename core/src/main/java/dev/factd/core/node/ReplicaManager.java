@@ -1,11 +1,11 @@
 package dev.factd.core.node;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
-import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardReplica;
@@ -143,19 +143,6 @@ final class ReplicaManager {
     shards.setReplica(shard, replica);
   }
 
-  /** Returns whether all replicas have caught up, apart from those that a move is still copying. */
-  boolean hasCaughtUp() {
-    ClusterLayout layout = layoutSupplier.get();
-    for (int shard = 0; shard < Layouts.getShardMap(layout).shardCount(); shard++) {
-      if (Layouts.isPermanentReplica(layout.getShards(shard), nodeId)
-          && (host.getLocalStore(shard) == null
-              || !ShardFounding.isFounded(layout.getShards(shard)))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Takes the next step of each move, demotion and promotion in a shard that this node leads. */
   void advanceMoves(DemotionPolicy demotions) {
     for (ShardReplica replica : shards.getReplicas()) {
@@ -168,8 +155,7 @@ final class ReplicaManager {
       // A step of an abandoned move may commit late, so the voters are checked without a move too.
       if (Layouts.isMoving(placement)
           || !Collections.disjoint(leadership.getVotersList(), demotions.silentNodeIds())
-          || !Set.copyOf(leadership.getVotersList())
-              .equals(Set.copyOf(placement.getReplicasList()))) {
+          || !replica.getMembers().equals(new Members(placement.getReplicasList(), List.of()))) {
         replica.followPlacement(() -> layoutSupplier.get().getShards(shard), demotions);
       }
     }

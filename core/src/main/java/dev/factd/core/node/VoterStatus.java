@@ -1,12 +1,18 @@
 package dev.factd.core.node;
 
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.Placement;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
-/** Tracks whether this node votes in every group in which it should. Runs on the node loop. */
+/**
+ * Tracks whether this node votes, with a current replica, in every group that counts on it. Runs on
+ * the node loop.
+ */
 final class VoterStatus {
   /** After a longer pause or partition, the other nodes may have demoted this one. */
   private static final long MAX_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -16,6 +22,7 @@ final class VoterStatus {
 
   private final int nodeId;
   private final LeaderDirectory directory;
+  private final IntPredicate hasCaughtUp;
   private boolean hasServed;
   private long lastServingNanos;
   private long earliestConfirmationNanos;
@@ -23,9 +30,11 @@ final class VoterStatus {
   /** Whether all leaders have named this node as a voter since its start or last absence. */
   private boolean isConfirmed;
 
-  VoterStatus(int nodeId, LeaderDirectory directory) {
+  /** {@code hasCaughtUp} tests this node's replica of a shard. */
+  VoterStatus(int nodeId, LeaderDirectory directory, IntPredicate hasCaughtUp) {
     this.nodeId = nodeId;
     this.directory = directory;
+    this.hasCaughtUp = hasCaughtUp;
   }
 
   /** Call it on each tick in which the node passes barriers. */
@@ -45,12 +54,38 @@ final class VoterStatus {
 
   private boolean isVoterInEveryGroup(ClusterLayout layout) {
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      if (Layouts.isPermanentReplica(layout.getShards(shard), nodeId)
-          && !isVoter(LeaderDirectory.getGroupId(shard))) {
+      if (!isShardReady(layout, shard)) {
         return false;
       }
     }
     return !layout.getVotersList().contains(nodeId) || isVoter(LeaderDirectory.ROOT_GROUP);
+  }
+
+  /**
+   * A replica that was opened after the confirmation has lost no data, so it may take its time. Any
+   * other may have, so it counts as lost for as long as it may be a voter.
+   */
+  private boolean isShardReady(ClusterLayout layout, int shard) {
+    Placement placement = layout.getShards(shard);
+    int groupId = LeaderDirectory.getGroupId(shard);
+    Leadership leadership = directory.getLeadership(groupId);
+    if (!placement.getReplicasList().contains(nodeId)) {
+      return isConfirmed
+          || !Layouts.listHosts(placement).contains(nodeId)
+          || hasCaughtUp.test(shard)
+          || (leadership != null && !leadership.getVotersList().contains(nodeId));
+    }
+    if (isVoter(groupId)) {
+      boolean isPending = shard >= Layouts.getShardMap(layout).shardCount();
+      return isPending
+          ? isConfirmed || hasCaughtUp.test(shard)
+          : ShardFounding.isFounded(placement) && hasCaughtUp.test(shard);
+    }
+    // The source of a move has no vote from the move's last step until the next layout.
+    return isConfirmed
+        && leadership != null
+        && !Layouts.getDesiredReplicas(placement).contains(nodeId)
+        && leadership.getVotersList().containsAll(Layouts.listDestinations(placement));
   }
 
   /** An election neither confirms a vote nor ends it. */

@@ -1,6 +1,7 @@
 package dev.factd.core.placement;
 
 import dev.factd.consensus.Members;
+import dev.factd.core.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,30 @@ public record DemotionPolicy(
       }
     }
     return new Members(voters, learners);
+  }
+
+  /**
+   * Returns the members that a shard's leader should reach next. Until every desired voter votes,
+   * they include the outgoing ones, which are demoted and promoted like any other.
+   */
+  public Members planShardMembers(Placement placement, List<Integer> currentVoters) {
+    List<Integer> replicas = placement.getReplicasList();
+    List<Integer> desired = Layouts.getDesiredReplicas(placement);
+    Members complete = applyDemotions(new Members(desired, List.of()), currentVoters, replicas);
+    if (currentVoters.containsAll(complete.voters())) {
+      return complete;
+    }
+    List<Integer> destinations = Layouts.listDestinations(placement);
+    List<Integer> copyingIds = Layouts.subtract(destinations, currentVoters);
+    // Once the destinations vote, the source may be deleted at any time, so it never rejoins.
+    List<Integer> retained =
+        Layouts.union(copyingIds.isEmpty() ? desired : replicas, currentVoters);
+    Members interim =
+        applyDemotions(
+            new Members(retained, List.of()),
+            currentVoters,
+            Layouts.subtract(retained, destinations));
+    return new Members(Layouts.union(interim.voters(), copyingIds), interim.learners());
   }
 
   private static int getQuorum(int voterCount) {

@@ -34,6 +34,13 @@ public final class Layouts {
         layout.getVotersList(), subtract(listNodeIds(layout), layout.getVotersList()));
   }
 
+  /** Returns {@code members} with every other node of {@code layout} as a further learner. */
+  public static Members addMissingLearners(Members members, ClusterLayout layout) {
+    return new Members(
+        members.voters(),
+        subtract(union(members.learners(), listNodeIds(layout)), members.voters()));
+  }
+
   /** Returns the members of a shard when its last move ended, and the target of the next. */
   public static CommittedMembers getShardMembers(Placement placement, int replicaCount) {
     EntryPosition position = placement.getReplicasPosition();
@@ -75,10 +82,9 @@ public final class Layouts {
     return isMoving(placement) ? placement.getTargetList() : placement.getReplicasList();
   }
 
-  /** Returns whether the node has a replica both before and after the shard's move, if any. */
-  public static boolean isPermanentReplica(Placement placement, int nodeId) {
-    return placement.getReplicasList().contains(nodeId)
-        && getDesiredReplicas(placement).contains(nodeId);
+  /** Returns the nodes to which the shard's move, if any, copies it. */
+  public static List<Integer> listDestinations(Placement placement) {
+    return subtract(placement.getTargetList(), placement.getReplicasList());
   }
 
   /** Returns the nodes that must keep a replica open, because each may be or become a voter. */
@@ -104,6 +110,10 @@ public final class Layouts {
 
   static List<Integer> subtract(List<Integer> nodeIds, List<Integer> excludedIds) {
     return nodeIds.stream().filter(id -> !excludedIds.contains(id)).toList();
+  }
+
+  static List<Integer> union(List<Integer> firstIds, List<Integer> secondIds) {
+    return Stream.concat(firstIds.stream(), secondIds.stream()).distinct().toList();
   }
 
   static List<Integer> append(List<Integer> nodeIds, int nodeId) {

@@ -56,10 +56,11 @@ public final class MembershipChanges {
     }
     int remainingCount = next.getNodesCount() - next.getLeavingNodesCount();
     checkState(
-        request.hasAdd() || !request.hasRemove() || remainingCount >= layout.getReplicaCount(),
+        remainingCount >= layout.getNodesCount() - layout.getLeavingNodesCount()
+            || remainingCount >= layout.getReplicaCount(),
         String.format(
             Locale.ROOT,
-            "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it",
+            "removing node %d would leave %d nodes for %d replicas; add a node first, or replace it with a new node",
             request.getRemove(),
             remainingCount,
             layout.getReplicaCount()));

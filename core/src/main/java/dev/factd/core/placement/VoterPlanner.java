@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Chooses the root voters. A voter is replaced in two steps: one addition, then one removal. */
+/** Chooses the root voters. A voter is replaced in two steps: one addition and one removal. */
 final class VoterPlanner {
   private VoterPlanner() {}
 
@@ -29,9 +29,30 @@ final class VoterPlanner {
               ? removeWorstVoter(voters, pool)
               : Layouts.subtract(voters, missingIds.subList(0, 1));
     } else {
-      next = findAddition(layout, pool).map(id -> Layouts.append(voters, id)).orElse(voters);
+      next =
+          findAddition(layout, pool)
+              .map(
+                  id ->
+                      findEarlyRemoval(layout, missingIds, pool)
+                          .map(failedId -> Layouts.subtract(voters, List.of(failedId)))
+                          .orElseGet(() -> Layouts.append(voters, id)))
+              .orElse(voters);
     }
     return 2 * next.stream().filter(pool::isReady).count() > next.size() ? next : voters;
+  }
+
+  /**
+   * Returns a failed voter that should go before its replacement comes. Otherwise the addition
+   * would raise the quorum, and every barrier would need the new node.
+   */
+  private static Optional<Integer> findEarlyRemoval(
+      ClusterLayout layout, List<Integer> missingIds, NodePool pool) {
+    List<Integer> voters = layout.getVotersList();
+    return voters.stream()
+        .filter(id -> pool.isEvicted(id) && !pool.isReady(id))
+        .filter(id -> List.of(id).containsAll(missingIds))
+        .findFirst()
+        .filter(_ -> voters.size() > 1 && voters.size() == layout.getReplicaCount());
   }
 
   private static Optional<Integer> findAddition(ClusterLayout layout, NodePool pool) {

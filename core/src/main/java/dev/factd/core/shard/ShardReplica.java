@@ -12,7 +12,6 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.placement.DemotionPolicy;
-import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.ReplicaStatuses;
@@ -110,11 +109,7 @@ public final class ShardReplica implements StateMachine {
         () -> leadingTerm == term,
         () -> {
           Placement placement = placementSupplier.get();
-          Members target =
-              demotions.applyDemotions(
-                  new Members(Layouts.getDesiredReplicas(placement), List.of()),
-                  members.members().voters(),
-                  placement.getReplicasList());
+          Members target = demotions.planShardMembers(placement, members.members().voters());
           if (target.equals(members.members())) {
             reachedTarget = new ReachedTarget(placement.getGeneration(), members.position());
           } else {
@@ -124,10 +119,15 @@ public final class ShardReplica implements StateMachine {
         _ -> {});
   }
 
-  public void transferLeadership(int nodeId) {
+  public void transferLeadership(List<Integer> candidateIds) {
     if (leadingTerm != NO_TERM) {
-      getGroup().transferLeadership(nodeId);
+      getGroup().transferLeadership(candidateIds);
     }
+  }
+
+  /** Returns the committed members. */
+  public Members getMembers() {
+    return members.members();
   }
 
   ConsensusGroup getGroup() {
@@ -263,7 +263,7 @@ public final class ShardReplica implements StateMachine {
     runAsLeader(
         current -> {
           if (current.repairs.isNearlyIdle()) {
-            getGroup().transferLeadership(nodeId);
+            getGroup().transferLeadership(List.of(nodeId));
           }
         });
   }

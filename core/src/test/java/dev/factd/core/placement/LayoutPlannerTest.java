@@ -104,7 +104,7 @@ class LayoutPlannerTest {
           new ClusterObservation(
               observe(layout, Map.of(2, health)).nodeHealth(), Set.of(0, 1), Map.of());
       assertThat(LayoutPlanner.planNextLayout(layout, observation).orElse(layout).getVotersList())
-          .isEqualTo(health == NodeHealth.DEAD ? List.of(0, 1, 2, 3) : List.of(0, 1, 2));
+          .isEqualTo(health == NodeHealth.DEAD ? List.of(0, 1) : List.of(0, 1, 2));
     }
   }
 

@@ -39,6 +39,15 @@ class MembershipChangesTest {
   }
 
   @Test
+  void refusesToReplaceANeededNodeWithAMember() {
+    ChangeMembershipRequest request =
+        ChangeMembershipRequest.newBuilder().setRemove(2).setAdd(createNode(1, "", "")).build();
+
+    assertThatThrownBy(() -> MembershipChanges.applyRequest(createLayout(3, 2), request))
+        .hasMessageContaining("would leave 2 nodes for 3 replicas");
+  }
+
+  @Test
   void refusesANodeAboveTheLimit() {
     ClusterLayout layout = addNode(createLayout(1023, 2), createNode(1023, "", ""));
     assertThatThrownBy(() -> addNode(layout, createNode(1024, "", "")))

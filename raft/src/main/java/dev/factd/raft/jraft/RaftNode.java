@@ -16,6 +16,7 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -136,6 +137,20 @@ public final class RaftNode extends NodeImpl {
         entries.add(entry);
       }
       getLogManager().appendEntries(entries, new LeaderWrite(entries));
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Starts to make {@code learner} a voter, if this node leads and no other change is running. */
+  public void promoteLearner(PeerId learner) {
+
+    writeLock.lock();
+    try {
+      ThreadId replicator = ((ReplicatorGroup) REPLICATORS.get(this)).getReplicator(learner);
+      if (getNodeState() == State.STATE_LEADER && replicator != null) {
+        LearnerPromotion.start(this, learner, replicator);
+      }
     } finally {
       writeLock.unlock();
     }

@@ -7,13 +7,18 @@ import java.util.function.BooleanSupplier;
 public final class TransportNodeOptions extends NodeOptions {
   final GroupChannel channel;
   final FollowerBatcher followers;
+  final FollowerPositions positions;
   final BooleanSupplier mayCampaign;
 
   /** Requests for votes and pre-votes are dropped while {@code mayCampaign} returns false. */
   public TransportNodeOptions(
-      GroupChannel channel, FollowerBatcher followers, BooleanSupplier mayCampaign) {
+      GroupChannel channel,
+      FollowerBatcher followers,
+      FollowerPositions positions,
+      BooleanSupplier mayCampaign) {
     this.channel = channel;
     this.followers = followers;
+    this.positions = positions;
     this.mayCampaign = mayCampaign;
     setRpcDefaultTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
     setRpcInstallSnapshotTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);

@@ -41,10 +41,15 @@ final class TransportRpcClient implements RpcClient {
     }
     int nodeId = Peers.toNodeId(endpoint);
     Message message = (Message) request;
-    if (message instanceof AppendEntriesRequest append && GroupChannel.isBulk(append)) {
-      nodeOptions.followers.sendEntries(nodeId, append, callback);
-    } else {
+    if (!(message instanceof AppendEntriesRequest append)) {
       nodeOptions.channel.startCall(nodeId, message, timeoutMillis, callback);
+      return;
+    }
+    InvokeCallback recorder = nodeOptions.positions.recordResponse(nodeId, append, callback);
+    if (GroupChannel.isBulk(append)) {
+      nodeOptions.followers.sendEntries(nodeId, append, recorder);
+    } else {
+      nodeOptions.channel.startCall(nodeId, append, timeoutMillis, recorder);
     }
   }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Fails if an upgrade of SOFAJRaft changes code whose undocumented behavior factd relies on. */
 class LibraryInternalsTest {
   @ParameterizedTest
-  @ValueSource(classes = {RaftNode.class, ReplicatorMonitor.class})
+  @ValueSource(classes = {RaftNode.class, LearnerPromotion.class, ReplicatorMonitor.class})
   void findsEveryPrivateMember(Class<?> user) {
     LibrarySetup.setProperties();
     assertThatCode(() -> MethodHandles.lookup().ensureInitialized(user)).doesNotThrowAnyException();
@@ -27,11 +27,11 @@ class LibraryInternalsTest {
       textBlock =
 """
 core.NodeImpl | d650d642ff4e | the fields, methods and overrides in RaftNode, VoteRequests, and TermStorage.restrictVotes
-core.NodeImpl$ConfigurationCtx | a3c7ede30f20 | the joint configurations that Rejoin requires
+core.NodeImpl$ConfigurationCtx | a3c7ede30f20 | the joint configurations that Rejoin requires, and LearnerPromotion
 core.BallotBox | 7b1119230c0e | the commit index and the ballots in RaftNode
 core.FSMCallerImpl | d3c3c9f5157d | RaftNode.hasApplyCapacity and the order of the callbacks in Applier
 core.ReadOnlyServiceImpl | d943351a458c | its early shutdown in RaftNode.completeInit
-core.Replicator | 7037672e7399 | the fields and methods in ReplicatorMonitor
+core.Replicator | 7037672e7399 | the fields and methods in ReplicatorMonitor and LearnerPromotion
 core.ReplicatorGroupImpl | 86d18c78d426 | RaftNode.listReplicators
 storage.impl.LogManagerImpl | 0b6bea714d84 | RaftNode.appendAll and AppendRequests
 storage.snapshot.SnapshotExecutorImpl | 1d5b91741922 | RaftNode.handleInstallSnapshot

@@ -34,6 +34,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
   private List<MemoryUsage> memoryUsages = List.of();
+  private final ConsensusFactory consensusFactory;
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
@@ -54,6 +55,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
+    consensusFactory = cluster.getConsensus().createFactory(nodeId, process, this::recordReplica);
     node = new Node(settings.createNodeConfig(nodeId, isDiskTrusted), this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();
@@ -86,7 +88,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public ConsensusFactory getConsensusFactory() {
-    return cluster.getConsensus().createFactory(nodeId, process, this::recordReplica);
+    return consensusFactory;
   }
 
   private void recordReplica(Replica replica) {

@@ -65,6 +65,12 @@ final class Election {
       resetDeadline();
       replica.sendMessage(candidateId, peer -> peer.election.handleVote(nodeId, term));
     } else {
+      if (!log.getLastPosition().isAtLeast(lastPosition)) {
+        // The library has pre-votes. Without them, a fast clock would always keep this replica's
+        // term ahead of the only candidate that can win.
+        deadlineNanos =
+            replica.loop.getNanoTime() + 4 * replica.consensus.settings.electionTimeoutNanos();
+      }
       long currentTerm = log.term;
       replica.sendMessage(candidateId, peer -> peer.adoptTerm(currentTerm));
     }

@@ -52,6 +52,8 @@ final class Follower {
     long matchIndex = isAccepted ? index : replica.getCommitIndex();
     replica.sendMessage(
         request.leaderId,
-        peer -> peer.replicator.handleAppendReply(nodeId, term, isAccepted, matchIndex));
+        peer ->
+            peer.replicator.handleAppendReply(
+                nodeId, term, isAccepted, matchIndex, request.commitIndex));
   }
 }

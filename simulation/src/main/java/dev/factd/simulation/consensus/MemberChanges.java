@@ -1,11 +1,10 @@
 package dev.factd.simulation.consensus;
 
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.MemberSteps;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A leader's changes of the group's members. */
 final class MemberChanges {
@@ -31,25 +30,23 @@ final class MemberChanges {
     }
   }
 
-  private void startStep(Members current, Members target) {
-    List<Integer> voters = new ArrayList<>(current.voters());
-    // A future voter first catches up as a learner.
-    List<Integer> joining = target.voters().stream().filter(id -> !voters.contains(id)).toList();
-    List<Integer> leaving = voters.stream().filter(id -> !target.voters().contains(id)).toList();
-    if (!joining.isEmpty()) {
-      if (replica.replicator.hasCommittedEntries(joining.getFirst())) {
-        voters.add(joining.getFirst());
-      }
-    } else if (leaving.contains(nodeId)) {
-      replica.sendMessage(
-          replica.consensus.scheduler.drawElement(target.voters()),
-          peer -> peer.election.campaign());
-    } else if (!leaving.isEmpty()) {
-      voters.remove(/* element */ leaving.getFirst());
+  /** See {@link ConsensusGroup#transferLeadership}. */
+  void transferToFirstOf(List<Integer> candidateIds) {
+    if (replica.isLeader()) {
+      candidateIds.stream()
+          .filter(log.getLastMembership().members().voters()::contains)
+          .filter(replica.replicator::isCaughtUp)
+          .findFirst()
+          .ifPresent(voter -> replica.sendMessage(voter, peer -> peer.election.campaign()));
     }
-    Stream<Integer> learners = Stream.concat(target.learners().stream(), joining.stream());
-    Members next = new Members(voters, learners.filter(id -> !voters.contains(id)).toList());
-    if (!next.equals(current)) {
+  }
+
+  private void startStep(Members current, Members target) {
+    Members next =
+        MemberSteps.planNextStep(current, target, nodeId, replica.replicator::isCaughtUp);
+    if (!next.voters().contains(nodeId)) {
+      transferToFirstOf(target.voters());
+    } else if (!next.equals(current)) {
       // Voters change through a joint configuration, as in the production library.
       List<Integer> previousVoters =
           next.voters().equals(current.voters()) ? List.of() : current.voters();

@@ -14,6 +14,7 @@ import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.rejoin.Rejoin;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.core.api.EventLoop;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -148,13 +149,10 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
-  public void transferLeadership(int targetId) {
-    submitTask(
-        () -> {
-          if (isLeader() && targetId != nodeId && consensus.settings.isTransferEnabled()) {
-            sendMessage(targetId, peer -> peer.election.campaign());
-          }
-        });
+  public void transferLeadership(List<Integer> candidateIds) {
+    if (consensus.settings.isTransferEnabled()) {
+      submitTask(() -> memberChanges.transferToFirstOf(candidateIds));
+    }
   }
 
   @Override

@@ -7,15 +7,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** A leader's side of replication: it appends, sends and commits entries. */
 final class Replicator {
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** What a leader knows about another member. */
   private static final class Progress {
     long nextIndex;
     long matchIndex;
     long lastReplyNanos;
+    long caughtUpUntilNanos;
   }
 
   private final Replica replica;
@@ -45,9 +49,13 @@ final class Replicator {
     }
   }
 
-  boolean hasCommittedEntries(int followerId) {
+  /** Returns whether a member has just confirmed every entry that had committed before. */
+  boolean isCaughtUp(int followerId) {
     Progress progress = followers.get(followerId);
-    return progress != null && progress.matchIndex >= replica.getCommitIndex();
+    return progress != null
+        && progress.caughtUpUntilNanos - replica.loop.getNanoTime() > 0
+        && log.getMembership(Math.max(progress.matchIndex, log.getSnapshotIndex()))
+            .equals(log.getLastMembership());
   }
 
   void appendEntry(RaftLog.Entry entry) {
@@ -62,6 +70,7 @@ final class Replicator {
         Progress progress = new Progress();
         progress.nextIndex = index;
         progress.lastReplyNanos = replica.loop.getNanoTime();
+        progress.caughtUpUntilNanos = progress.lastReplyNanos;
         followers.put(peerId, progress);
       }
     }
@@ -83,7 +92,9 @@ final class Replicator {
     replica.sendMessage(followerId, peer -> peer.follower.handleEntries(request));
   }
 
-  void handleAppendReply(int followerId, long term, boolean isAccepted, long matchIndex) {
+  /** {@code commitIndex} is that of the request. */
+  void handleAppendReply(
+      int followerId, long term, boolean isAccepted, long matchIndex, long commitIndex) {
     Progress progress = followers.get(followerId);
     if (!replica.isLeader() || term != log.term || progress == null) {
       return;
@@ -92,6 +103,9 @@ final class Replicator {
     // A rejection may lower matchIndex: the follower may have lost its disk.
     progress.matchIndex = isAccepted ? Math.max(progress.matchIndex, matchIndex) : matchIndex;
     progress.nextIndex = progress.matchIndex + 1;
+    if (!isAccepted || matchIndex >= commitIndex) {
+      progress.caughtUpUntilNanos = progress.lastReplyNanos + (isAccepted ? MAX_LAG_NANOS : 0);
+    }
     advanceLeaderCommit();
   }
 

@@ -14,6 +14,7 @@ import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ public final class SimulatedConsensus {
   public ConsensusFactory createFactory(
       int nodeId, SimulatedProcess process, Consumer<Replica> openListener) {
     return new ConsensusFactory() {
+      private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
+
+      @Override
+      public void markNewGroup(int groupId) {
+        neverOpenedGroupIds.add(groupId);
+      }
+
       @Override
       public List<Integer> listStoredGroupIds() {
         return List.copyOf(getDisk(nodeId).logs.keySet());
@@ -92,6 +100,9 @@ public final class SimulatedConsensus {
         replicas.put(address, replica);
         process.addCrashListener(() -> replicas.remove(address));
         openListener.accept(replica);
+        if (neverOpenedGroupIds.remove(groupId) && knownMembers.isFoundingVoter(nodeId)) {
+          replica.rejoin.trustDisk();
+        }
         replica.start(preferredLeader == nodeId);
         return replica;
       }

@@ -98,12 +98,7 @@ class DemotionTest {
 
   private static void startAndWaitUntilReady(TestCluster context, Integer... nodeIds) {
     List.of(nodeIds).forEach(context.cluster::startNode);
-    for (int nodeId : nodeIds) {
-      for (int elapsedMillis = 0; !getStatus(context, nodeId).getIsReady(); elapsedMillis += 10) {
-        assertThat(elapsedMillis).as("time until node %s is ready", nodeId).isLessThan(60_000);
-        context.runFor(10);
-      }
-    }
+    List.of(nodeIds).forEach(context::waitUntilReady);
   }
 
   private static NodeStatus getStatus(TestCluster context, int nodeId) {

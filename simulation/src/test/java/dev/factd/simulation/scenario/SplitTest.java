@@ -188,11 +188,23 @@ class SplitTest {
   /** The child's leader asks for its facts, but can commit none until the network is healed. */
   private static void freezeAndStallChild(TestCluster context) {
     long term = getParentTerm(context);
-    requestSplit(context, 2);
+    // The response may come after the child's first commit.
+    var _ =
+        context
+            .getApi(0)
+            .changeMembership(ChangeMembershipRequest.newBuilder().setShardCount(2).build());
+    context.waitUntil(
+        () ->
+            context.cluster.getConsensus().getReplicas().stream()
+                .anyMatch(
+                    replica ->
+                        replica.getGroupId() == CHILD_GROUP
+                            && replica.isLeader()
+                            && replica.hasCaughtUp()));
+    context.network.dropMessages((_, _, channel) -> channel == CHILD_GROUP);
     while (getParentTerm(context) <= term) {
       assertThat(context.scheduler.getTimeNanos()).isLessThan(60 * Scheduler.SECOND);
     }
-    context.network.dropMessages((_, _, channel) -> channel == CHILD_GROUP);
   }
 
   private static long getParentTerm(TestCluster context) {

@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.LogPosition;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NodeConfig;
@@ -30,6 +31,7 @@ import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Catalog;
@@ -110,6 +112,23 @@ final class TestCluster implements AutoCloseable {
     auditSubscriber = startSubscriber("audit");
   }
 
+  /** Starts {@code replicaCount} nodes with one shard, and one spare node. */
+  static TestCluster startWithSpareNode(long seed, int replicaCount) {
+    return new TestCluster(
+        seed,
+        new ClusterSettings(
+            replicaCount,
+            1,
+            replicaCount,
+            1,
+            1,
+            NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+            NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+            NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+            0,
+            RAFT_SETTINGS));
+  }
+
   /** Matches the messages to and from a node on the given channels, or on all if none is given. */
   static Network.Filter matchNode(int nodeId, Integer... channels) {
     return (senderId, receiverId, channel) ->
@@ -155,11 +174,35 @@ final class TestCluster implements AutoCloseable {
 
   void electLeader(int groupId, int nodeId) {
     for (int attempt = 0; attempt < 20 && !getReplica(nodeId, groupId).isLeader(); attempt++) {
+      if (attempt > 0) {
+        // A replica that lacked an entry in flight gets it only from the next leader.
+        scheduler.runUntil(() -> hasNewestLog(nodeId, groupId), 5 * SECOND);
+      }
       getReplica(nodeId, groupId).startElection();
       runFor(100);
     }
     assertThat(getReplica(nodeId, groupId).isLeader()).isTrue();
     runFor(100);
+  }
+
+  private boolean hasNewestLog(int nodeId, int groupId) {
+    LogPosition position = getReplica(nodeId, groupId).getLastPosition();
+    return cluster.getConsensus().getReplicas().stream()
+        .filter(replica -> replica.getGroupId() == groupId)
+        .allMatch(replica -> position.isAtLeast(replica.getLastPosition()));
+  }
+
+  void restartWithDisk(int nodeId, Disk disk) {
+    cluster.crashNode(nodeId);
+    cluster.getConsensus().replaceDisk(nodeId, disk);
+    cluster.startNode(nodeId);
+  }
+
+  void waitUntilReady(int nodeId) {
+    for (int elapsedMillis = 0; !getStatus(nodeId).getIsReady(); elapsedMillis += 10) {
+      assertThat(elapsedMillis).as("time until node %s is ready", nodeId).isLessThan(60_000);
+      runFor(10);
+    }
   }
 
   <R> R callWithRetries(Function<NodeApi, CompletableFuture<R>> call) {

@@ -5,7 +5,6 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.WriteRequest;
@@ -24,7 +23,7 @@ class VoterChangeTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "1, 1", "3, 0", "3, 1", "5, 0", "5, 1"})
   void groupElectsALeaderIfOnlyTheOutgoingVoterHasItsRemoval(int replicaCount, int groupId) {
-    try (TestCluster context = startCluster(1, replicaCount)) {
+    try (TestCluster context = TestCluster.startWithSpareNode(1, replicaCount)) {
       Replica outgoing = context.getReplica(0, groupId);
       replaceNode(context, 0);
       Predicate<Replica> hasJointEntry =
@@ -62,7 +61,7 @@ class VoterChangeTest {
 
   @SeededTest
   void oldVotersThatForgotAMoveWaitForItsDestination(long seed) {
-    try (TestCluster context = startCluster(seed, 3)) {
+    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
       SimulatedConsensus consensus = context.cluster.getConsensus();
       context.electLeader(SHARD_GROUP, 1);
       Disk oldDisk = consensus.copyDisk(1);
@@ -72,8 +71,8 @@ class VoterChangeTest {
       // The layout does not yet record the end of the move.
       context.waitUntil(() -> !consensus.getCommittedMembers(SHARD_GROUP).voters().contains(2));
 
-      restartWithDisk(context, 1, oldDisk);
-      restartWithDisk(context, 2, new Disk());
+      context.restartWithDisk(1, oldDisk);
+      context.restartWithDisk(2, new Disk());
       dropGroupMessages(context, SHARD_GROUP, 20);
       context.network.dropMessages(matchNode(3, SHARD_GROUP));
       context.runFor(10_000);
@@ -88,7 +87,7 @@ class VoterChangeTest {
   /** The removed node starts as a founder again, beside a lagging voter and an empty one. */
   @SeededTest
   void wipedNodeThatWasReportedRemovedCannotReviveTheOldVoters(long seed) {
-    try (TestCluster context = startCluster(seed, 3)) {
+    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
       BooleanSupplier isRemoved =
           () -> context.cluster.getConsensus().getSavedLayout(3).getRemovedNodesList().contains(2);
       context.network.dropMessages(matchNode(0));
@@ -102,31 +101,14 @@ class VoterChangeTest {
       }
 
       context.network.dropMessages(matchNode(3));
-      restartWithDisk(context, 1, new Disk());
-      restartWithDisk(context, 2, new Disk());
+      context.restartWithDisk(1, new Disk());
+      context.restartWithDisk(2, new Disk());
       context.runFor(10_000);
 
       assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
       context.healNetwork();
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
-  }
-
-  /** Starts {@code replicaCount} nodes with one shard, and one spare node. */
-  private static TestCluster startCluster(long seed, int replicaCount) {
-    return new TestCluster(
-        seed,
-        new ClusterSettings(
-            replicaCount,
-            1,
-            replicaCount,
-            1,
-            1,
-            NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
-            NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
-            NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
-            0,
-            TestCluster.RAFT_SETTINGS));
   }
 
   private static void replaceNode(TestCluster context, int nodeId) {
@@ -136,12 +118,6 @@ class VoterChangeTest {
             .setAdd(ClusterSettings.createNodeInfo(context.cluster.getSettings().nodeCount()))
             .build();
     context.callWithRetries(api -> api.changeMembership(request));
-  }
-
-  private static void restartWithDisk(TestCluster context, int nodeId, Disk disk) {
-    context.cluster.crashNode(nodeId);
-    context.cluster.getConsensus().replaceDisk(nodeId, disk);
-    context.cluster.startNode(nodeId);
   }
 
   private static void dropGroupMessages(TestCluster context, int groupId, long durationMillis) {

@@ -1,0 +1,124 @@
+package dev.factd.raft;
+
+import static dev.factd.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.factd.consensus.Members;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member answers heartbeats and probes, but gets no entries. */
+class LaggingMemberTest {
+  @TempDir Path directory;
+  private final FrameHolder frames = new FrameHolder();
+
+  @Test
+  void newVoterIsALearnerUntilItHasTheLogAndDelaysNoDemotion() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      holdEntriesTo(3);
+      cluster.startNodes(3);
+
+      waitForMembers(
+          cluster,
+          new Members(List.of(0, 1, 3), List.of()),
+          new Members(List.of(0, 1, 2), List.of(3)));
+      await().until(() -> frames.isHolding(frame -> frame.getReceiverId() == 3));
+      Members target = new Members(List.of(0, 2, 3), List.of(1));
+      waitForMembers(cluster, target, new Members(List.of(0, 2), List.of(1, 3)));
+
+      frames.releaseFrames();
+      cluster.changeMembers(target);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(3).getValues()).hasSize(10);
+    }
+  }
+
+  /** A node that is no member gets no entries, so it could not catch up after a restart. */
+  @Test
+  void learnerStaysAMemberDuringItsPromotion() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      cluster.startNodes(3);
+      Members withLearner = new Members(List.of(0, 1, 2), List.of(3));
+      Members promoted = new Members(List.of(0, 1, 2, 3), List.of());
+      cluster.changeMembers(withLearner);
+
+      cluster.changeMembers(promoted);
+
+      assertThat(cluster.getState(cluster.waitForLeader()).reportedMembers)
+          .endsWith(withLearner, promoted);
+      cluster.crashNodes(2);
+      cluster.commitValues(10, 100);
+    }
+  }
+
+  @Test
+  void leadershipSkipsAVoterThatLags() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      holdEntriesTo(2);
+      cluster.commitValues(1, 100);
+      // A voter that has just caught up may lack the newest entries for half a second.
+      Thread.sleep(1_000);
+
+      // A transfer would drop the entry and end the term. So may an election, hence the repetition.
+      await()
+          .until(
+              () -> {
+                int leaderId = cluster.waitForLeader();
+                long term = cluster.getLeaderTerm(leaderId);
+                RecordingStateMachine leader = cluster.getState(leaderId);
+                cluster.getNode(leaderId).group().transferLeadership(List.of(2));
+                cluster.appendValue(leaderId, term, "term " + term);
+                await()
+                    .until(
+                        () ->
+                            leader.getValues().contains("term " + term)
+                                || !leader.isLeader
+                                || cluster.getLeaderTerm(leaderId) != term);
+                return leader.getValues().contains("term " + term);
+              });
+
+      int successorId = 1 - cluster.waitForLeader();
+      await()
+          .until(
+              () -> {
+                cluster
+                    .getNode(1 - successorId)
+                    .group()
+                    .transferLeadership(List.of(2, successorId));
+                return cluster.getState(successorId).isLeader;
+              });
+    }
+  }
+
+  private TestCluster startCluster() throws IOException {
+    TestCluster cluster = new TestCluster(directory, 3);
+    cluster.frameInterceptor = frames;
+    cluster.startVoters();
+    cluster.moveLeadership(0);
+    cluster.commitValues(10, 100);
+    cluster.waitForConvergence();
+    return cluster;
+  }
+
+  private void holdEntriesTo(int nodeId) {
+    frames.holdFrames(
+        frame ->
+            frame.getReceiverId() == nodeId
+                && frame.getMessage() instanceof AppendEntriesRequest request
+                && request.getEntriesCount() > 0);
+  }
+
+  private static void waitForMembers(TestCluster cluster, Members target, Members expected) {
+    await()
+        .until(
+            () -> {
+              int leaderId = cluster.waitForLeader();
+              cluster.getNode(leaderId).group().changeMembers(target);
+              return cluster.getState(leaderId).reportedMembers.getLast().equals(expected);
+            });
+  }
+}

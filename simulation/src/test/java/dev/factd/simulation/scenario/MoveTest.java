@@ -1,0 +1,134 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.Members;
+import dev.factd.protocol.ChangeMembershipRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.runtime.Network;
+import java.util.List;
+
+/** Faults while the replica of node 2 is copied to node 3, which gets none of the shard's log. */
+class MoveTest {
+  private static final int SOURCE = 2;
+  private static final int DESTINATION = 3;
+  private static final Network.Filter STALLED_COPY = matchNode(DESTINATION, SHARD_GROUP);
+
+  @SeededTest
+  void sourceWithALostDiskIsReadyOnlyOnceItHasCaughtUp(long seed) {
+    try (TestCluster context = startMove(seed)) {
+      context.network.dropMessages(
+          (senderId, receiverId, channel) -> channel == SHARD_GROUP && receiverId >= SOURCE);
+      context.restartWithDisk(SOURCE, new Disk());
+      context.runFor(5_000);
+
+      assertThat(context.getReplica(SOURCE, ROOT_GROUP).hasCaughtUp()).isTrue();
+      assertThat(context.getStatus(SOURCE).getIsReady()).isFalse();
+
+      context.network.dropMessages(STALLED_COPY);
+      context.waitUntilReady(SOURCE);
+      assertThat(context.getReplica(SOURCE, SHARD_GROUP).hasCaughtUp()).isTrue();
+    }
+  }
+
+  @SeededTest
+  void silentVoterIsDemotedDuringTheCopy(long seed) {
+    try (TestCluster context = startMove(seed)) {
+      context.cluster.crashNode(1);
+      context.runFor(10_000);
+
+      assertThat(getShardMembers(context))
+          .isEqualTo(new Members(List.of(0, SOURCE), List.of(1, DESTINATION)));
+    }
+  }
+
+  @SeededTest
+  void sourceThatReturnsIsReadyOnlyWithItsVote(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.cluster.crashNode(SOURCE);
+      context.runFor(10_000);
+      replaceSource(context);
+      assertThat(getShardMembers(context).voters()).containsExactly(0, 1);
+
+      context.cluster.startNode(SOURCE);
+      context.waitUntilReady(SOURCE);
+
+      assertThat(getShardMembers(context).voters()).containsExactly(0, 1, SOURCE);
+    }
+  }
+
+  @SeededTest
+  void restartOfAllNodesDoesNotWaitForADemotedOne(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.cluster.crashNode(1);
+      context.runFor(10_000);
+      replaceSource(context);
+
+      List.of(0, SOURCE, DESTINATION).forEach(context.cluster::crashNode);
+      context.healNetwork();
+      List.of(0, SOURCE, DESTINATION).forEach(context.cluster::startNode);
+
+      assertThat(context.explainFact("quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+    }
+  }
+
+  @SeededTest
+  void replacementOfADeadVoterNeverNeedsTheNewNode(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.cluster.crashNode(SOURCE);
+      context.runFor(10_000);
+      var _ = context.getApi(0).changeMembership(createReplacement());
+      context.waitUntil(
+          () ->
+              context
+                  .cluster
+                  .getConsensus()
+                  .getSavedLayout(0)
+                  .getVotersList()
+                  .contains(DESTINATION));
+
+      context.cluster.crashNode(DESTINATION);
+      context.runFor(3_000);
+
+      assertThat(context.writeChange(Writer.createPut("rate", 2)).getVersion()).isPositive();
+    }
+  }
+
+  private static TestCluster startCluster(long seed) {
+    TestCluster context = TestCluster.startWithSpareNode(seed, 3);
+    context.electLeader(ROOT_GROUP, 0);
+    context.electLeader(SHARD_GROUP, 0);
+    context.defineQuote();
+    return context;
+  }
+
+  private static TestCluster startMove(long seed) {
+    TestCluster context = startCluster(seed);
+    replaceSource(context);
+    return context;
+  }
+
+  private static void replaceSource(TestCluster context) {
+    context.network.dropMessages(STALLED_COPY);
+    context.callWithRetries(api -> api.changeMembership(createReplacement()));
+    context.runFor(3_000);
+    assertThat(getShardMembers(context).learners()).contains(DESTINATION);
+  }
+
+  private static ChangeMembershipRequest createReplacement() {
+    return ChangeMembershipRequest.newBuilder()
+        .setRemove(SOURCE)
+        .setAdd(ClusterSettings.createNodeInfo(DESTINATION))
+        .build();
+  }
+
+  private static Members getShardMembers(TestCluster context) {
+    return context.cluster.getConsensus().getCommittedMembers(SHARD_GROUP);
+  }
+}

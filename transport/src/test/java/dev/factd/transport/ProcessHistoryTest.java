@@ -1,0 +1,23 @@
+package dev.factd.transport;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.ProtocolException;
+import org.junit.jupiter.api.Test;
+
+final class ProcessHistoryTest {
+  @Test
+  void delayedHelloOfAnEarlierProcessDoesNotReplaceALaterOne() throws ProtocolException {
+    ProcessHistory history = new ProcessHistory();
+    Hello earlier = new Hello("test", 0, 0, 1, Lane.BULK, "node:1");
+    Hello later = new Hello("test", 0, 0, 2, Lane.BULK, "node:1");
+
+    history.recordHello(later, 20, 30);
+    history.recordHello(earlier, 10, 40);
+    history.recordHello(later, 50, 60);
+
+    assertThatThrownBy(() -> history.recordHello(earlier, 70, 80))
+        .hasMessageContaining("another process has replaced this one as node 0");
+    history.verifyIsNotReplaced(later);
+  }
+}
