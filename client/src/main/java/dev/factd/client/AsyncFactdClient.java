@@ -55,6 +55,7 @@ import java.util.function.LongFunction;
  */
 public final class AsyncFactdClient {
   private final Cluster cluster;
+  private final KeyLocks locks;
   private final LookupPipeline lookups;
   private final WriteBuffer writes;
   private final UnaryCalls unaryCalls;
@@ -64,14 +65,15 @@ public final class AsyncFactdClient {
 
   AsyncFactdClient(Cluster cluster, ClientOptions options) {
     this.cluster = cluster;
+    locks = new KeyLocks();
     Pipeline.Context context =
         new Pipeline.Context(
-            cluster, new RetryBudget(System.nanoTime()), options.maxPendingCount());
+            cluster, new RetryBudget(System.nanoTime()), locks, options.maxPendingCount());
     WritePipeline writePipeline = new WritePipeline(context);
     lookups = new LookupPipeline(context);
     writes = new WriteBuffer(writePipeline, options.maxPendingCount());
     unaryCalls = new UnaryCalls(context);
-    bulkCalls = new BulkCalls(lookups, unaryCalls, options.maxPendingCount());
+    bulkCalls = new BulkCalls(lookups, unaryCalls, locks, options.maxPendingCount());
     isPinned = options.isPinned();
     timeoutNanos = options.timeout().toNanos();
     cluster.execute(lookups::start);
@@ -81,6 +83,7 @@ public final class AsyncFactdClient {
 
   AsyncFactdClient(AsyncFactdClient client, Duration timeout) {
     cluster = client.cluster;
+    locks = client.locks;
     lookups = client.lookups;
     writes = client.writes;
     unaryCalls = client.unaryCalls;
@@ -94,7 +97,12 @@ public final class AsyncFactdClient {
    * CONDITION_FAILED. The client sets the id.
    */
   public CompletableFuture<WriteResponse> write(WriteRequest request) {
-    return writes.submitWrite(request, timeoutNanos);
+    return writes.submitWrite(request, false, timeoutNanos);
+  }
+
+  /** Like {@link #write}, for a thread that waits for the result. */
+  CompletableFuture<WriteResponse> startBlockingWrite(WriteRequest request) {
+    return writes.submitWrite(request, true, timeoutNanos);
   }
 
   /** Stores an evidence record. */
@@ -115,11 +123,7 @@ public final class AsyncFactdClient {
    */
   public CompletableFuture<WriteResponse> compareAndSet(
       String key, long expectedVersion, ByteString value) {
-    return write(
-        WriteRequest.newBuilder()
-            .addChanges(createPut(key, value))
-            .addConditions(Condition.newBuilder().setKey(key).setVersion(expectedVersion))
-            .build());
+    return write(createCompareAndSet(key, expectedVersion, value));
   }
 
   /** Deletes an evidence record. */
@@ -269,6 +273,7 @@ public final class AsyncFactdClient {
   public CompletableFuture<SubscribeResponse> subscribe(SubscribeRequest request) {
     return changeSubscription(
         FactdGrpc.getSubscribeMethod(),
+        request.getName(),
         request,
         id -> request.toBuilder().setRequestId(id).build());
   }
@@ -296,18 +301,20 @@ public final class AsyncFactdClient {
     UnsubscribeRequest request = UnsubscribeRequest.newBuilder().setName(name).build();
     return changeSubscription(
         FactdGrpc.getUnsubscribeMethod(),
+        request.getName(),
         request,
         id -> request.toBuilder().setRequestId(id).build());
   }
 
   private <Q extends Message, R> CompletableFuture<R> changeSubscription(
-      MethodDescriptor<Q, R> method, Q request, LongFunction<Q> requestFactory) {
+      MethodDescriptor<Q, R> method, String name, Q request, LongFunction<Q> requestFactory) {
     return unaryCalls.submitOrderedChange(
         FactdGrpc.getCreateRequestIdMethod(),
         CreateRequestIdRequest.getDefaultInstance(),
         method,
         request,
         response -> requestFactory.apply(response.getRequestId()),
+        locks.requestExclusiveLocks(null, List.of(name)),
         true,
         timeoutNanos);
   }
@@ -386,6 +393,13 @@ public final class AsyncFactdClient {
 
   private CompletableFuture<WriteResponse> writeChange(Change.Builder change) {
     return write(WriteRequest.newBuilder().addChanges(change).build());
+  }
+
+  static WriteRequest createCompareAndSet(String key, long expectedVersion, ByteString value) {
+    return WriteRequest.newBuilder()
+        .addChanges(createPut(key, value))
+        .addConditions(Condition.newBuilder().setKey(key).setVersion(expectedVersion))
+        .build();
   }
 
   private static Change.Builder createPut(String key, ByteString value) {

@@ -7,6 +7,7 @@ import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupResult;
 import java.util.ArrayList;
@@ -20,12 +21,16 @@ final class BulkCalls {
   private static final int MAX_CHUNK_DEFINITION_COUNT = 8192;
   private static final int MAX_CHUNK_LOOKUP_COUNT = 8192;
 
+  private record DefineChunk(DefineRequest request, KeyLocks.LockSet locks) {}
+
   private final LookupPipeline lookups;
   private final UnaryCalls unaryCalls;
+  private final KeyLocks locks;
   private final int inFlightChunkCount;
   private final int chunkLookupCount;
 
-  BulkCalls(LookupPipeline lookups, UnaryCalls unaryCalls, int maxPendingCount) {
+  BulkCalls(LookupPipeline lookups, UnaryCalls unaryCalls, KeyLocks locks, int maxPendingCount) {
+    this.locks = locks;
     this.lookups = lookups;
     this.unaryCalls = unaryCalls;
     inFlightChunkCount = Math.min(MAX_IN_FLIGHT_CHUNK_COUNT, maxPendingCount);
@@ -70,15 +75,28 @@ final class BulkCalls {
         return CompletableFuture.failedFuture(error);
       }
     }
-    List<DefineRequest> chunks = splitDefinitions(definitions);
-    return new ChunkSender<DefineRequest, DefineResponse>(
-            chunks,
-            chunk -> defineChunk(chunk, chunks.size() == 1, timeoutNanos),
-            BulkCalls::mergeResponses,
-            error ->
-                new UnknownOutcomeException(
-                    "only some definitions were applied: " + error.getMessage()))
-        .sendAll(inFlightChunkCount);
+    // Every chunk takes its turn now, so that no later change passes one that is not sent yet.
+    List<DefineChunk> chunks = splitDefinitions(definitions).stream().map(this::lockChunk).toList();
+    CompletableFuture<DefineResponse> response =
+        new ChunkSender<DefineChunk, DefineResponse>(
+                chunks,
+                chunk -> defineChunk(chunk, chunks.size() == 1, timeoutNanos),
+                BulkCalls::mergeResponses,
+                error ->
+                    new UnknownOutcomeException(
+                        "only some definitions were applied: " + error.getMessage()))
+            .sendAll(inFlightChunkCount);
+    var unused =
+        response.whenComplete((result, error) -> chunks.forEach(chunk -> chunk.locks().release()));
+    // The caller may cancel the copy, which must not release the locks of chunks in flight.
+    CompletableFuture<DefineResponse> copy = new CompletableFuture<>();
+    WriteBuffer.propagateResult(response, copy);
+    return copy;
+  }
+
+  private DefineChunk lockChunk(DefineRequest request) {
+    List<String> keys = Lists.transform(request.getDefinitionsList(), Definition::getKey);
+    return new DefineChunk(request, locks.requestExclusiveLocks(KeyKind.KEY_KIND_FACT, keys));
   }
 
   private CompletableFuture<List<LookupResult>> lookupChunk(
@@ -90,13 +108,14 @@ final class BulkCalls {
   }
 
   private CompletableFuture<DefineResponse> defineChunk(
-      DefineRequest chunk, boolean isSheddable, long timeoutNanos) {
+      DefineChunk chunk, boolean isSheddable, long timeoutNanos) {
     return unaryCalls.submitOrderedChange(
         FactdGrpc.getGetMethod(),
         GetRequest.getDefaultInstance(),
         FactdGrpc.getDefineMethod(),
-        chunk,
-        base -> chunk.toBuilder().setBaseRevision(base.getRevision()).build(),
+        chunk.request(),
+        base -> chunk.request().toBuilder().setBaseRevision(base.getRevision()).build(),
+        chunk.locks(),
         isSheddable,
         timeoutNanos);
   }

@@ -18,6 +18,9 @@ abstract class Call<R> extends CompletableFuture<R> {
   /** The index in its {@link Batch}. */
   int batchIndex;
 
+  /** The locks that a change needs before it is sent. Set before the call is submitted. */
+  KeyLocks.@Nullable LockSet locks;
+
   volatile @Nullable FactdException lastError;
 
   /** {@link #FINISHED}, or the count of attempts that may have applied a change. */
@@ -45,6 +48,12 @@ abstract class Call<R> extends CompletableFuture<R> {
   /** A node has confirmed that one attempt of the change was not applied. */
   final void recordChangeRefused() {
     addToState(-1);
+  }
+
+  final void releaseLocks() {
+    if (locks != null) {
+      locks.release();
+    }
   }
 
   /** Returns the previous state. Unless that is {@link #FINISHED}, complete the future next. */

@@ -81,7 +81,7 @@ public final class FactdClient implements AutoCloseable {
    * CONDITION_FAILED. The client sets the id.
    */
   public WriteResponse write(WriteRequest request) {
-    return cluster.await(() -> asyncClient.write(request));
+    return cluster.await(() -> asyncClient.startBlockingWrite(request));
   }
 
   /** Stores an evidence record. */
@@ -100,7 +100,7 @@ public final class FactdClient implements AutoCloseable {
    * WriteResponse}.
    */
   public WriteResponse compareAndSet(String key, long expectedVersion, ByteString value) {
-    return cluster.await(() -> asyncClient.compareAndSet(key, expectedVersion, value));
+    return write(AsyncFactdClient.createCompareAndSet(key, expectedVersion, value));
   }
 
   /** Deletes an evidence record. */

@@ -11,15 +11,18 @@ import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.SubscriptionIdentity;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +59,7 @@ public final class NoticeConsumer implements AutoCloseable {
   private final Thread thread;
 
   private final Map<Integer, ShardCursor> cursorsByShard = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> subscriptionIdsByShard = new ConcurrentHashMap<>();
   private final boolean isAcknowledgementManual;
   private volatile boolean isStopping;
   private volatile @Nullable Throwable failure;
@@ -100,6 +104,14 @@ public final class NoticeConsumer implements AutoCloseable {
   /** Completes after {@link #close}, or fails with a permanent error or the handler's exception. */
   public CompletableFuture<Void> getTermination() {
     return termination.copy();
+  }
+
+  /**
+   * Returns the highest id of the subscription that a shard has reported so far. A subscription
+   * that is deleted and created again has a higher one.
+   */
+  public OptionalLong getSubscriptionId() {
+    return subscriptionIdsByShard.values().stream().mapToLong(Long::longValue).max();
   }
 
   /**
@@ -177,6 +189,18 @@ public final class NoticeConsumer implements AutoCloseable {
     queueAcknowledgements();
   }
 
+  private void checkIdentity(SubscriptionIdentity identity) {
+    Long knownId = subscriptionIdsByShard.putIfAbsent(identity.getShard(), identity.getId());
+    if (knownId != null && knownId != identity.getId()) {
+      stopConsumer(
+          new PermanentException(
+              ErrorCode.ERROR_CODE_NOT_FOUND,
+              "subscription "
+                  + hello.getSubscription()
+                  + " was deleted and created again, so notices are lost"));
+    }
+  }
+
   private void queueAcknowledgements() {
     if (!isAcknowledgementQueued.getAndSet(true)) {
       cluster.execute(
@@ -231,6 +255,7 @@ public final class NoticeConsumer implements AutoCloseable {
 
     @Override
     protected void onResponse(ConsumeResponse response) {
+      response.getSubscriptionsList().forEach(NoticeConsumer.this::checkIdentity);
       for (NoticeBatch batch : response.getBatchesList()) {
         Long previousVersion = receivedVersions.put(batch.getShard(), batch.getLastVersion());
         if (previousVersion != null && previousVersion >= batch.getLastVersion()) {

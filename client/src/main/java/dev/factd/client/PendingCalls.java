@@ -84,6 +84,7 @@ final class PendingCalls<R, C extends Call<R>> {
     synchronized (this) {
       FactdException refusal = admitCall(call, nowNanos);
       if (refusal != null) {
+        call.releaseLocks();
         call.completeExceptionally(refusal);
         return false;
       }
@@ -223,6 +224,7 @@ final class PendingCalls<R, C extends Call<R>> {
   private void removeCall(Batch<C> batch, C call, boolean isOutcomeUnknown) {
     finishedCount.incrementAndGet();
     callListener.onFinish(call, isOutcomeUnknown);
+    call.releaseLocks();
     if (batch.removeCall(call)) {
       synchronized (this) {
         batches.remove(batch);

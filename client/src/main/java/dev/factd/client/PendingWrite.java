@@ -2,32 +2,68 @@ package dev.factd.client;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
   final List<String> keys;
   final ImmutableSet<String> conditionKeys;
   final int byteCount;
+  private final boolean isBlocking;
 
-  /** Has its WriteId from the first attempt on. */
+  /** Has its WriteId once it is registered. */
   WriteRequest request;
 
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
 
-  boolean overlapsEarlierWrite;
-
-  PendingWrite(WriteRequest request, boolean isSheddable) {
+  /** With {@code isBlocking}, the calling thread waits for the result. */
+  PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {
     super(isSheddable);
+    this.isBlocking = isBlocking;
     this.request = request.toBuilder().clearId().build();
     this.byteCount = this.request.getSerializedSize();
     this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
     this.conditionKeys =
         ImmutableSet.copyOf(Lists.transform(request.getConditionsList(), Condition::getKey));
+  }
+
+  Map<KeyLocks.Key, KeyLocks.Mode> getLockModes() {
+    Map<KeyLocks.Key, KeyLocks.Mode> modes = new HashMap<>();
+    Set<KeyLocks.Key> replacedKeys = new HashSet<>();
+    for (Change change : request.getChangesList()) {
+      KeyLocks.Key key = new KeyLocks.Key(ChangeKeys.getKind(change), ChangeKeys.getKey(change));
+      modes.put(key, KeyLocks.Mode.EXCLUSIVE);
+      if (!change.hasInvalidateFact()) {
+        replacedKeys.add(key);
+      }
+    }
+    KeyLocks.Mode writeMode = KeyLocks.Mode.ofWrite(replacedKeys);
+    modes.replaceAll((key, placeholder) -> writeMode);
+    boolean isSingleUpdate =
+        keys.size() == 1
+            && request.getConditionsCount() == 1
+            && request.getConditions(0).getVersion() != 0;
+    KeyLocks.Mode updateMode =
+        isBlocking && isSingleUpdate
+            ? KeyLocks.Mode.BLOCKING_COMPARE_AND_SET
+            : KeyLocks.Mode.EXCLUSIVE;
+    for (String key : conditionKeys) {
+      modes.merge(
+          new KeyLocks.Key(KeyKind.KEY_KIND_EVIDENCE, key),
+          KeyLocks.Mode.TEST,
+          (changeMode, testMode) -> updateMode);
+    }
+    return modes;
   }
 }

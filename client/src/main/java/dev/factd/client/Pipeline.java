@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   /** What the pipelines of one client share. */
-  record Context(Cluster cluster, RetryBudget budget, int maxPendingCount) {}
+  record Context(Cluster cluster, RetryBudget budget, KeyLocks locks, int maxPendingCount) {}
 
   /**
    * @param hedgeDelay how long a node must be unresponsive before its calls also go to another
@@ -40,6 +40,11 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
 
   /** Bounds the time of a tick. */
   private static final int MAX_HEDGES_PER_TICK = 256;
+
+  private final FactdException deferral =
+      new RetryableException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "the call waited for an earlier change of this client to the same key");
 
   final Cluster cluster;
   final PendingCalls<R, C> pendingCalls;
@@ -81,10 +86,8 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     return call -> rankedNodes.get(0);
   }
 
-  /** Receives new calls in order, and returns those to send now. */
-  List<C> acceptCalls(Batch<C> batch, List<C> calls) {
-    return calls;
-  }
+  /** Receives new calls in order, before any of them is sent. */
+  void acceptCalls(List<C> calls) {}
 
   /** Runs on any thread, before the future of {@code call} completes. */
   void releaseCall(C call, boolean isOutcomeUnknown) {}
@@ -130,7 +133,10 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       retries.sendRetries(System.nanoTime(), this::sendCalls);
       Batch<C> batch;
       while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
-        sendCalls(batch, acceptCalls(batch, batch.getUnfinishedCalls()), AttemptHistory.EMPTY);
+        List<C> calls = batch.getUnfinishedCalls();
+        acceptCalls(calls);
+        sendCalls(
+            batch, policy.isChange() ? deferCalls(batch, calls) : calls, AttemptHistory.EMPTY);
       }
       isWaitingForWindow = !window.isOpen();
       if (needsTick()) {
@@ -225,6 +231,26 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     } else {
       cluster.execute(task);
     }
+  }
+
+  /** Returns the calls that have their locks. Each of the others is sent when it gets them. */
+  private List<C> deferCalls(Batch<C> batch, List<C> calls) {
+    List<C> readyCalls = new ArrayList<>(calls.size());
+    for (C call : calls) {
+      if (call.locks == null || call.locks.acquisition.isDone()) {
+        readyCalls.add(call);
+      } else {
+        call.lastError = deferral;
+        var unused =
+            call.locks.acquisition.thenRunAsync(
+                () -> {
+                  call.lastError = null;
+                  sendCalls(batch, Batch.selectUnfinished(List.of(call)), AttemptHistory.EMPTY);
+                },
+                cluster::execute);
+      }
+    }
+    return readyCalls;
   }
 
   /** A change needs the topology's revision, and its cluster uid. */

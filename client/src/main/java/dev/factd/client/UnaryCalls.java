@@ -26,7 +26,8 @@ final class UnaryCalls {
 
   /** Makes one attempt. The callback's response is null if the attempt failed. */
   private interface Sender {
-    void send(UnaryCall call, Attempt<?> attempt, BiConsumer<@Nullable Object, Status> callback);
+    void send(
+        UnaryCall call, Attempt<UnaryCall> attempt, BiConsumer<@Nullable Object, Status> callback);
   }
 
   private static final class UnaryCall extends Call<Object> {
@@ -48,6 +49,7 @@ final class UnaryCalls {
       FactdException error =
           Failures.validateSize("request", request.getSerializedSize(), MAX_UNARY_REQUEST_BYTES);
       if (error != null) {
+        call.releaseLocks();
         return CompletableFuture.failedFuture(error);
       }
       pendingCalls.addCall(call, UnaryCall.class, timeoutNanos);
@@ -114,7 +116,7 @@ final class UnaryCalls {
   /**
    * Sends a change that no abandoned attempt can repeat over a later one. {@code requestFactory}
    * adds a base revision or request id to {@code request}, from the response to {@code baseMethod}.
-   * That method is called again only if the base has expired.
+   * That method is called again only if the base has expired, and no attempt may have applied.
    */
   <P, B, Q extends Message, R> CompletableFuture<R> submitOrderedChange(
       MethodDescriptor<P, B> baseMethod,
@@ -122,6 +124,7 @@ final class UnaryCalls {
       MethodDescriptor<Q, R> method,
       Q request,
       Function<B, Q> requestFactory,
+      KeyLocks.LockSet locks,
       boolean isSheddable,
       long timeoutNanos) {
     AtomicReference<@Nullable Q> orderedRequest = new AtomicReference<>();
@@ -136,7 +139,14 @@ final class UnaryCalls {
                 currentRequest,
                 (response, status) -> {
                   if (status.getCode() == Status.Code.ABORTED) {
-                    orderedRequest.compareAndSet(currentRequest, null);
+                    call.recordChangeRefused();
+                    if (call.mayBeApplied()) {
+                      // With a new base, the change could apply a second time, over a later one.
+                      changes.pendingCalls.failCall(
+                          attempt.batch, call, FactdException.fromStatus(status));
+                    } else {
+                      orderedRequest.compareAndSet(currentRequest, null);
+                    }
                   }
                   callback.accept(response, status);
                 });
@@ -158,7 +168,9 @@ final class UnaryCalls {
                 }
               });
         };
-    return changes.submitCall(request, new UnaryCall(isSheddable, sender), timeoutNanos);
+    UnaryCall call = new UnaryCall(isSheddable, sender);
+    call.locks = locks;
+    return changes.submitCall(request, call, timeoutNanos);
   }
 
   private static <Q, R> void sendRequest(

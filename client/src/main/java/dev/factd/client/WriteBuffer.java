@@ -37,17 +37,20 @@ final class WriteBuffer {
     this.maxPendingCount = maxPendingCount;
   }
 
-  CompletableFuture<WriteResponse> submitWrite(WriteRequest request, long timeoutNanos) {
-    PendingWrite write = new PendingWrite(request, true);
+  CompletableFuture<WriteResponse> submitWrite(
+      WriteRequest request, boolean isBlocking, long timeoutNanos) {
+    PendingWrite write = new PendingWrite(request, true, isBlocking);
+    CompletableFuture<WriteResponse> response;
     List<Runnable> completions = new ArrayList<>();
     synchronized (this) {
       if (!unsentValues.isEmpty()) {
         write.keys.forEach(key -> sendValue(key, completions));
         write.conditionKeys.forEach(key -> sendValue(key, completions));
       }
+      response = pipeline.submitWrite(write, timeoutNanos);
     }
     completions.forEach(Runnable::run);
-    return pipeline.submitWrite(write, timeoutNanos);
+    return response;
   }
 
   /** Sends {@code request} now if {@code key} is idle, and otherwise at the end of the interval. */
@@ -63,7 +66,7 @@ final class WriteBuffer {
     if (activeKeys.size() < maxPendingCount) {
       addActiveKey(key);
     }
-    return pipeline.submitWrite(new PendingWrite(request, false), timeoutNanos);
+    return pipeline.submitWrite(new PendingWrite(request, false, false), timeoutNanos);
   }
 
   private void addActiveKey(String key) {
@@ -91,7 +94,8 @@ final class WriteBuffer {
     UnsentValue value = unsentValues.remove(key);
     if (value != null) {
       CompletableFuture<WriteResponse> response =
-          pipeline.submitWrite(new PendingWrite(value.request(), false), value.timeoutNanos());
+          pipeline.submitWrite(
+              new PendingWrite(value.request(), false, false), value.timeoutNanos());
       completions.add(() -> propagateResult(response, value.future()));
     }
   }

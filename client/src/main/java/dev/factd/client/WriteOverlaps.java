@@ -2,11 +2,9 @@ package dev.factd.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -19,9 +17,6 @@ final class WriteOverlaps {
   private static final class KeyState {
     int writeCount;
     long lastSequence;
-
-    /** The writes that change the key without a condition on it, oldest first. */
-    final Queue<PendingWrite> blindWrites = new ArrayDeque<>(1);
   }
 
   private final Map<String, KeyState> pendingKeys = new HashMap<>();
@@ -38,23 +33,8 @@ final class WriteOverlaps {
       KeyState state = pendingKeys.computeIfAbsent(key, unused -> new KeyState());
       overlaps |= state.writeCount++ > 0 || unknownKeys.contains(key);
       state.lastSequence = write.sequence;
-      if (!write.conditionKeys.contains(key)) {
-        state.blindWrites.add(write);
-      }
     }
     return overlaps;
-  }
-
-  /**
-   * Whether {@code write} is a compare-and-set of a key with an earlier blind write. If it overtook
-   * that write, its condition would miss it, and the server would then drop it as older.
-   */
-  boolean followsBlindWrite(PendingWrite write) {
-    return !write.conditionKeys.isEmpty()
-        && write.keys.stream()
-            .filter(write.conditionKeys::contains)
-            .map(key -> requireNonNull(pendingKeys.get(key)).blindWrites.peek())
-            .anyMatch(oldest -> oldest != null && oldest.sequence < write.sequence);
   }
 
   boolean hasLaterWrite(PendingWrite write) {
@@ -65,7 +45,6 @@ final class WriteOverlaps {
   void removeWrite(PendingWrite write, boolean isOutcomeUnknown) {
     for (String key : write.keys) {
       KeyState state = requireNonNull(pendingKeys.get(key));
-      state.blindWrites.remove(write);
       if (--state.writeCount == 0) {
         pendingKeys.remove(key);
       }

@@ -10,9 +10,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +36,9 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private final long clientId = new SecureRandom().nextLong() | 1;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Map<NodeConnection, WriteStream> streams = new HashMap<>();
+  private final KeyLocks locks;
   private final WriteOverlaps overlaps = new WriteOverlaps();
 
-  /** Those that wait for an earlier write; see {@link WriteOverlaps#followsBlindWrite}. */
-  private Map<PendingWrite, Batch<PendingWrite>> deferredWrites = new LinkedHashMap<>();
-
-  private boolean isDeferredCheckQueued;
   private long nextSequence = 1;
 
   /** The last known root leader; -1 before the first. */
@@ -53,15 +48,18 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
 
   WritePipeline(Context context) {
     super(context, new Policy(MAX_BATCH_SIZE, MAX_WINDOW_SIZE, SLOW_WRITE_TIME, true));
+    locks = context.locks();
   }
 
-  /** Any thread may call it. */
+  /** One thread at a time may call it, so that locks and sequences have the same order. */
   CompletableFuture<WriteResponse> submitWrite(PendingWrite write, long timeoutNanos) {
     FactdException error = validateWrite(write);
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
+    write.locks = locks.requestLocks(write.getLockModes());
     if (pendingBytes.addAndGet(write.byteCount) > MAX_PENDING_BYTES) {
+      write.releaseLocks();
       write.completeExceptionally(
           new RetryableException(
               ErrorCode.ERROR_CODE_OVERLOADED,
@@ -82,7 +80,6 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return false;
     }
     unregisterWrite(write, false);
-    write.request = write.request.toBuilder().clearId().build();
     registerWrite(write);
     return true;
   }
@@ -102,9 +99,8 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   }
 
   @Override
-  List<PendingWrite> acceptCalls(Batch<PendingWrite> batch, List<PendingWrite> writes) {
+  void acceptCalls(List<PendingWrite> writes) {
     writes.forEach(this::registerWrite);
-    return deferWrites(batch, writes);
   }
 
   @Override
@@ -117,19 +113,6 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
 
   @Override
   void sendAttempt(Attempt<PendingWrite> attempt, List<PendingWrite> writes) {
-    for (PendingWrite write : writes) {
-      if (!write.request.hasId()) {
-        write.request =
-            write.request.toBuilder()
-                .setId(
-                    WriteId.newBuilder()
-                        .setClientId(clientId)
-                        .setSequence(write.sequence)
-                        .setBaseRevision(cluster.getRevision())
-                        .setOverlapsEarlierWrite(write.overlapsEarlierWrite))
-                .build();
-      }
-    }
     streams
         .computeIfAbsent(attempt.node, node -> new WriteStream(this, node))
         .sendAttempt(attempt, writes);
@@ -159,9 +142,19 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
         : Failures.validateKeys(Iterables.filter(write.keys, key -> !key.isEmpty()));
   }
 
+  /**
+   * Sets the id. Its base revision precedes every later write, so the retry history either has that
+   * write or refuses this one, however long this one waits.
+   */
   private void registerWrite(PendingWrite write) {
     write.sequence = nextSequence++;
-    write.overlapsEarlierWrite = overlaps.addWrite(write);
+    WriteId.Builder id =
+        WriteId.newBuilder()
+            .setClientId(clientId)
+            .setSequence(write.sequence)
+            .setBaseRevision(cluster.getRevision())
+            .setOverlapsEarlierWrite(overlaps.addWrite(write));
+    write.request = write.request.toBuilder().setId(id).build();
   }
 
   private void unregisterWrite(PendingWrite write, boolean isOutcomeUnknown) {
@@ -170,33 +163,5 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
     }
     overlaps.removeWrite(write, isOutcomeUnknown);
     write.sequence = 0;
-    if (!deferredWrites.isEmpty() && !isDeferredCheckQueued) {
-      isDeferredCheckQueued = cluster.execute(this::sendDeferredWrites);
-    }
-  }
-
-  /** Returns the writes that need not wait for an earlier one, and defers the others. */
-  private List<PendingWrite> deferWrites(Batch<PendingWrite> batch, List<PendingWrite> writes) {
-    List<PendingWrite> readyWrites = new ArrayList<>(writes.size());
-    for (PendingWrite write : writes) {
-      if (overlaps.followsBlindWrite(write)) {
-        deferredWrites.put(write, batch);
-      } else {
-        readyWrites.add(write);
-      }
-    }
-    return readyWrites;
-  }
-
-  private void sendDeferredWrites() {
-    isDeferredCheckQueued = false;
-    Map<PendingWrite, Batch<PendingWrite>> writes = deferredWrites;
-    deferredWrites = new LinkedHashMap<>();
-    writes.forEach(
-        (write, batch) -> {
-          if (!write.isFinished()) {
-            sendCalls(batch, deferWrites(batch, List.of(write)), AttemptHistory.EMPTY);
-          }
-        });
   }
 }

@@ -111,14 +111,14 @@ class FactdClientTest extends ClientTestBase {
   }
 
   @Test
-  void defineKeepsItsBaseRevisionUntilThatExpires() throws Exception {
+  void defineRenewsAnExpiredBaseRevisionIfNoAttemptWasApplied() throws Exception {
     var future =
         connectClient(cluster.getOptions(0).withPinned(true).withMaxPendingCount(1))
             .async()
             .defineAll(createDefinitions(1, 0));
     var first = cluster.defines.takeExchange();
     cluster.revision = 200;
-    first.failStream(Status.UNAVAILABLE);
+    first.failStream(Status.RESOURCE_EXHAUSTED);
     var second = cluster.defines.takeExchange();
     second.failStream(Status.ABORTED);
     var third = cluster.defines.takeExchange();
@@ -128,6 +128,23 @@ class FactdClientTest extends ClientTestBase {
         .extracting(exchange -> exchange.request().getBaseRevision())
         .containsExactly(100L, 100L, 200L);
     assertThat(future.join().getCreatedCount()).isEqualTo(1);
+  }
+
+  /** The first attempt may have created the fact, and another client may have deleted it. */
+  @Test
+  void defineThatMayHaveAppliedKeepsItsBaseRevision() throws Exception {
+    var future = connectPinnedClient().async().defineAll(createDefinitions(1, 0));
+    var first = cluster.defines.takeExchange();
+    cluster.revision = 200;
+    first.failStream(Status.UNAVAILABLE);
+    var second = cluster.defines.takeExchange();
+    cluster.defines.setHandler(
+        exchange -> completeCall(exchange, DefineResponse.getDefaultInstance()));
+
+    second.failStream(Status.ABORTED);
+
+    assertThat(second.request().getBaseRevision()).isEqualTo(100);
+    assertThatThrownBy(future::join).hasCauseInstanceOf(UnknownOutcomeException.class);
   }
 
   @Test

@@ -32,6 +32,7 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponses;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -71,6 +72,17 @@ public final class FakeCluster implements AutoCloseable {
 
   /** How long a node takes for an evidence read, by node id. */
   public final Map<Integer, Duration> readDelays = new ConcurrentHashMap<>();
+
+  /** These nodes describe themselves as members of another cluster. */
+  final Set<Integer> foreignIds = ConcurrentHashMap.newKeySet();
+
+  /** The recovery epoch of all responses. Evidence reads have at least {@code readEpoch}. */
+  volatile long epoch;
+
+  volatile long readEpoch;
+
+  /** Errors have no recovery epoch, like those of gRPC or a proxy. */
+  volatile boolean omitsTrailers;
 
   volatile List<Integer> slowIds = List.of();
 
@@ -165,9 +177,29 @@ public final class FakeCluster implements AutoCloseable {
           return new ServerCall.Listener<>() {};
         }
         return Contexts.interceptCall(
-            Context.current().withValue(SERVING_ID, servingId), call, headers, next);
+            Context.current().withValue(SERVING_ID, servingId), addEpoch(call), headers, next);
       }
       return new ServerCall.Listener<>() {};
+    }
+
+    private <Q, R> ServerCall<Q, R> addEpoch(ServerCall<Q, R> call) {
+      boolean isRead = "Get".equals(call.getMethodDescriptor().getBareMethodName());
+      return new SimpleForwardingServerCall<>(call) {
+        @Override
+        public void sendHeaders(Metadata headers) {
+          headers.put(
+              Headers.RECOVERY_EPOCH, Long.toString(Math.max(epoch, isRead ? readEpoch : 0)));
+          super.sendHeaders(headers);
+        }
+
+        @Override
+        public void close(Status status, Metadata trailers) {
+          if (!omitsTrailers) {
+            trailers.put(Headers.RECOVERY_EPOCH, Long.toString(epoch));
+          }
+          super.close(status, trailers);
+        }
+      };
     }
   }
 
@@ -185,6 +217,7 @@ public final class FakeCluster implements AutoCloseable {
           nodes.stream().filter(node -> !hiddenIds.contains(node.getId())).toList();
       return Topology.newBuilder()
           .setNodeId(SERVING_ID.get())
+          .setClusterUid(foreignIds.contains(SERVING_ID.get()) ? 2 : 1)
           .addAllNodes(members)
           .setRootLeader(leaderId)
           .addAllSlowNodes(slowIds)

@@ -32,7 +32,7 @@ class WriteTest extends ClientTestBase {
     return exchange.request().getRequests(0).getId();
   }
 
-  private static void respond(
+  static void respond(
       FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange,
       WriteResponse.Builder response) {
     WriteResponses.Builder responses = WriteResponses.newBuilder();
@@ -44,7 +44,7 @@ class WriteTest extends ClientTestBase {
     exchange.respond(responses.build());
   }
 
-  private static WriteResponse.Builder createOutcome(WriteOutcome outcome) {
+  static WriteResponse.Builder createOutcome(WriteOutcome outcome) {
     return WriteResponse.newBuilder().setOutcome(outcome).setRevision(500);
   }
 
@@ -176,16 +176,6 @@ class WriteTest extends ClientTestBase {
     respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
     assertThat(cluster.writes.takeExchange().request().getRequests(0).getConditionsList())
         .hasSize(1);
-  }
-
-  @Test
-  void compareAndSetDoesNotWaitForAnotherOfItsKey() throws Exception {
-    AsyncFactdClient client = connectPinnedClient().async();
-    var first = client.compareAndSet("key", 0, VALUE);
-    cluster.writes.takeExchange();
-    var unused = client.compareAndSet("key", 0, VALUE);
-    assertThat(getId(cluster.writes.takeExchange()).getSequence()).isEqualTo(FIRST_SEQUENCE + 1);
-    assertThat(first).isNotDone();
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.factd.protocol;
 
 import io.grpc.Metadata;
 
-/** The request headers of the gRPC API. */
+/** The headers of the gRPC API. */
 public final class Headers {
   /** "Bearer " and a token. */
   public static final Metadata.Key<String> AUTHORIZATION =
@@ -15,6 +15,14 @@ public final class Headers {
   /** The node that must serve the call, in decimal. Any other node relays the call to it. */
   public static final Metadata.Key<String> NODE_ID =
       Metadata.Key.of("factd-node-id", Metadata.ASCII_STRING_MARSHALLER);
+
+  /**
+   * In the headers and trailers of a response: the revision at which the last recovery or restore
+   * that the node knows began, in decimal, or 0. A client discards a response whose epoch is below
+   * the highest that it has seen.
+   */
+  public static final Metadata.Key<String> RECOVERY_EPOCH =
+      Metadata.Key.of("factd-recovery-epoch", Metadata.ASCII_STRING_MARSHALLER);
 
   private Headers() {}
 }

@@ -140,6 +140,7 @@ final class Server {
             getBindAddress(ownNode.getClientAddress()),
             node,
             transport.getClusterUid()::getValue,
+            node::getRecoveryEpoch,
             credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
             new RelayInterceptor(
                 options.nodeId,
@@ -157,7 +158,7 @@ final class Server {
               ownNode.getClientAddress(),
               directory.getPath(),
               credentials);
-      new HttpGateway(config, node).start();
+      new HttpGateway(config, node, node::getRecoveryEpoch).start();
     }
   }
 

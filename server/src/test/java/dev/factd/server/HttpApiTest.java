@@ -12,6 +12,7 @@ import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -220,6 +221,29 @@ final class HttpApiTest {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .startsWith("HTTP/1.1 " + statusCode);
+    }
+  }
+
+  @Test
+  void streamOfARecreatedSubscriptionEndsWithAnError() throws Exception {
+    sendJson(200, "PUT", "/v1/subscriptions/recreated?prefix=recreated/", "");
+    HttpRequest.Builder request = cluster.createRequest(0, "GET", "/v1/notices/recreated", "");
+    String idLine = readFirstIdOrData(request);
+    assertThat(idLine).matches("id: [1-9][0-9]*");
+    request.header("Last-Event-ID", idLine.substring("id: ".length()));
+    assertThat(readFirstIdOrData(request)).isEqualTo(idLine);
+
+    sendJson(200, "DELETE", "/v1/subscriptions/recreated", "");
+    sendJson(200, "PUT", "/v1/subscriptions/recreated?prefix=recreated/", "");
+
+    assertThat(cluster.sendRequest(request).body())
+        .contains("NOT_FOUND", "deleted and created again");
+    sendJson(200, "DELETE", "/v1/subscriptions/recreated", "");
+  }
+
+  private static String readFirstIdOrData(HttpRequest.Builder request) throws Exception {
+    try (Stream<String> lines = cluster.openStream(request)) {
+      return lines.filter(line -> line.matches("(id|data): .*")).findFirst().orElseThrow();
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptor;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -43,11 +44,6 @@ public final class ChannelFactory {
     }
   }
 
-  /** Makes every other cluster refuse later calls. Call it once, on the event loop. */
-  void setClusterUid(long clusterUid) {
-    headers.put(Headers.CLUSTER_UID, Long.toString(clusterUid));
-  }
-
   /**
    * Blocks until the host name is in the JVM's cache, unless a proxy resolves it. gRPC logs a stack
    * trace for each unknown name, and those are normal behind a port forward.
@@ -64,8 +60,8 @@ public final class ChannelFactory {
     }
   }
 
-  public ManagedChannel createChannel(String address) {
-    return createBuilder(address).build();
+  public ManagedChannel createChannel(String address, ClientInterceptor... interceptors) {
+    return createBuilder(address).intercept(interceptors).build();
   }
 
   /** Reads the CA file again, so that each new channel trusts the current authorities. */

@@ -30,8 +30,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The I/O thread, the topology and the connections of one client or worker. Not a public API.
@@ -57,8 +55,6 @@ public final class Cluster {
 
   static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
-
   // The topology is polled at the first interval, and at the second while calls fail or stall.
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long FAST_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -72,6 +68,7 @@ public final class Cluster {
   private final EventLoopGroup loopGroup;
   private final EventLoop loop;
   private final ChannelFactory channelFactory;
+  private final ClusterIdentity identity = new ClusterIdentity();
   private final NodeSelector selector = new NodeSelector();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
@@ -90,8 +87,6 @@ public final class Cluster {
   private boolean isReceivingOlderTopologies;
 
   private long olderTopologyNanos;
-  private long clusterUid;
-  private long reportedUid;
   private long revision;
   private long pollNanos = System.nanoTime();
   private int pollIndex;
@@ -263,7 +258,7 @@ public final class Cluster {
     if (isClosed) {
       return;
     }
-    if (isOwnCluster(received) && received.getShardsCount() > 0 && isAdoptable(received)) {
+    if (identity.isOwnCluster(received) && received.getShardsCount() > 0 && isAdoptable(received)) {
       boolean isOlder = received.getRevision() < topology.getRevision();
       revision = isOlder ? received.getRevision() : Math.max(revision, received.getRevision());
       topology = received;
@@ -277,7 +272,7 @@ public final class Cluster {
     if (isClosed) {
       return;
     }
-    if ((clusterUid == 0 || clusterUid == received.getClusterUid())
+    if (identity.isOwnCluster(received)
         && received.getNodesCount() > 0
         && received.getRevision() >= topology.getRevision()) {
       setMembers(received);
@@ -285,21 +280,8 @@ public final class Cluster {
     updateNodes();
   }
 
-  /** Binds this client to the first cluster that answers, and returns false for any other. */
-  boolean isOwnCluster(Topology received) {
-    long receivedUid = received.getClusterUid();
-    if (clusterUid == 0 && receivedUid != 0) {
-      clusterUid = receivedUid;
-      channelFactory.setClusterUid(receivedUid);
-    }
-    if (receivedUid != clusterUid && receivedUid != 0 && receivedUid != reportedUid) {
-      reportedUid = receivedUid;
-      LOGGER.warn(
-          "A node has cluster uid {}, expected {}. If the cluster was founded again, restore a backup or create a new client",
-          receivedUid,
-          clusterUid);
-    }
-    return receivedUid == clusterUid;
+  ClusterIdentity getIdentity() {
+    return identity;
   }
 
   Collection<Endpoint> getEndpoints() {

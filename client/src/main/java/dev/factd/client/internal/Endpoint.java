@@ -49,6 +49,7 @@ final class Endpoint {
   private boolean isConnected;
   private boolean isClosed;
   private boolean isPolling;
+  private boolean isRefusingPolls;
   private int nodeId;
 
   /** Why the last connection failed. Null while connected, and during the first attempt. */
@@ -82,6 +83,11 @@ final class Endpoint {
   /** Returns whether node {@code expectedId} answered the last poll. */
   boolean isConnectedTo(int expectedId) {
     return isConnected && nodeId == expectedId;
+  }
+
+  /** Returns whether the last poll failed, as on a node that a recovery or restore has dropped. */
+  boolean isRefusingPolls() {
+    return isRefusingPolls;
   }
 
   int getNodeId() {
@@ -204,19 +210,21 @@ final class Endpoint {
 
   private void createChannel() {
     if (!isClosed) {
-      channel = channelFactory.createChannel(address);
+      channel = channelFactory.createChannel(address, cluster.getIdentity());
       pollTopology();
     }
   }
 
   private void handlePollResult(
       ManagedChannel polledChannel, @Nullable Topology topology, Status status) {
+    isRefusingPolls = topology == null;
     if (topology != null) {
       finishPoll(polledChannel, topology.getNodeId());
       cluster.acceptTopology(topology);
     } else if (isConnected) {
       recordResponse();
       isPolling = false; // The connection stays, and its other calls get their own errors.
+      cluster.updateNodes();
     } else if (polledChannel.getState(false) == ConnectivityState.READY) {
       pollStatus(polledChannel, status);
     } else {

@@ -141,9 +141,9 @@ public final class NodeConnection {
     streams.remove(stream);
   }
 
-  /** Drops a route that is disconnected, and takes a direct one if there is none. */
+  /** Replaces a missing, disconnected or refusing route with the best direct one. */
   void updateRoute() {
-    if (route == null || !route.isConnected()) {
+    if (route == null || !route.isConnected() || (isDirect() && route.isRefusingPolls())) {
       setRoute(cluster.findDirectEndpoint(id));
     }
   }
@@ -206,7 +206,7 @@ public final class NodeConnection {
           isProbingRelay = false;
           if (topology == null) {
             relayFailure = status;
-          } else if (topology.getNodeId() == id && cluster.isOwnCluster(topology)) {
+          } else if (topology.getNodeId() == id && cluster.getIdentity().isOwnCluster(topology)) {
             acceptRelay(relay);
           }
         });

@@ -28,8 +28,14 @@ import org.jspecify.annotations.Nullable;
  * state. Runs on the shard loop.
  */
 public final class Outbox {
-  /** Every notice up to {@code cursor} is acknowledged, or older than the subscription. */
-  public record Subscription(String name, String prefix, boolean includesValues, long cursor) {
+  /**
+   * A subscription and its progress in this shard.
+   *
+   * @param id the request id that created it, or 0 if it was created in format 1 or 2
+   * @param cursor every notice up to this is acknowledged, or older than the subscription
+   */
+  public record Subscription(
+      String name, long id, String prefix, boolean includesValues, long cursor) {
     public boolean hasOptions(String otherPrefix, boolean otherIncludesValues) {
       return prefix.equals(otherPrefix) && includesValues == otherIncludesValues;
     }
@@ -37,6 +43,9 @@ public final class Outbox {
 
   // In a snapshot, this bit of a cursor marks a subscription that includes values.
   private static final long VALUES_FLAG = Long.MIN_VALUE;
+
+  // In a snapshot, this bit of a cursor says that the subscription's id follows.
+  private static final long ID_FLAG = 1L << 62;
 
   // In a snapshot, this bit of the last version says that a split state follows.
   private static final long SPLIT_FLAG = Long.MIN_VALUE;
@@ -194,7 +203,8 @@ public final class Outbox {
     }
   }
 
-  void subscribe(String name, String prefix, long requestId, boolean includesValues) {
+  void subscribe(
+      String name, String prefix, long requestId, boolean includesValues, boolean hasId) {
     Subscription stored = subscriptions.get(name);
     boolean isAllowed =
         stored != null
@@ -203,7 +213,8 @@ public final class Outbox {
     if (isAllowed && requestId > changes.getLastId(name)) {
       changes.addChange(name, requestId);
       if (stored == null) {
-        addSubscription(new Subscription(name, prefix, includesValues, lastVersion));
+        addSubscription(
+            new Subscription(name, hasId ? requestId : 0, prefix, includesValues, lastVersion));
       }
     }
   }
@@ -241,7 +252,8 @@ public final class Outbox {
     Subscription old = subscriptions.get(name);
     if (old != null && version > old.cursor()) {
       removeSubscription(name);
-      addSubscription(new Subscription(name, old.prefix(), old.includesValues(), version));
+      addSubscription(
+          new Subscription(name, old.id(), old.prefix(), old.includesValues(), version));
     }
     trimLog();
   }
@@ -297,7 +309,9 @@ public final class Outbox {
     for (Subscription subscription : subscriptions.values()) {
       output.writeUTF(subscription.name());
       output.writeUTF(subscription.prefix());
-      output.writeLong(subscription.cursor() | (subscription.includesValues() ? VALUES_FLAG : 0));
+      output.writeLong(
+          subscription.cursor() | (subscription.includesValues() ? VALUES_FLAG : 0) | ID_FLAG);
+      output.writeLong(subscription.id());
     }
     changes.writeTo(output);
     output.writeBoolean(isRestored);
@@ -335,8 +349,10 @@ public final class Outbox {
       String name = input.readUTF();
       String prefix = input.readUTF();
       long cursor = input.readLong();
+      long id = (cursor & ID_FLAG) != 0 ? input.readLong() : 0;
       addSubscription(
-          new Subscription(name, prefix, (cursor & VALUES_FLAG) != 0, cursor & ~VALUES_FLAG));
+          new Subscription(
+              name, id, prefix, (cursor & VALUES_FLAG) != 0, cursor & ~(VALUES_FLAG | ID_FLAG)));
     }
     changes.readFrom(input);
     isRestored = input.readBoolean();

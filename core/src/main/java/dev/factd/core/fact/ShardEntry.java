@@ -26,6 +26,10 @@ public final class ShardEntry {
   private static final int ADD_WORD = 10;
   private static final int SUBSCRIBE_WITH_VALUES = 20;
 
+  // Since format 3, these replace the two other kinds of subscribe, which store no id.
+  private static final int SUBSCRIBE_WITH_ID = 21;
+  private static final int SUBSCRIBE_WITH_ID_AND_VALUES = 22;
+
   private static final int SET_SPLIT_STATE = 30;
   private static final int REPLACE_SUBSCRIPTIONS = 31;
 
@@ -71,7 +75,7 @@ public final class ShardEntry {
   }
 
   public void subscribe(String name, String prefix, long requestId, boolean includesValues) {
-    writeName(includesValues ? SUBSCRIBE_WITH_VALUES : SUBSCRIBE, name)
+    writeName(includesValues ? SUBSCRIBE_WITH_ID_AND_VALUES : SUBSCRIBE_WITH_ID, name)
         .writeBytes(ByteString.copyFromUtf8(prefix))
         .writeVarint(requestId);
   }
@@ -134,12 +138,13 @@ public final class ShardEntry {
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
         case DROP_SEGMENT -> store.getSegments().dropIfUnreferenced(reader.readLong());
         case NOTICES -> outbox.appendNotices(reader.readVarint(), reader.readBytes());
-        case SUBSCRIBE, SUBSCRIBE_WITH_VALUES ->
+        case SUBSCRIBE, SUBSCRIBE_WITH_VALUES, SUBSCRIBE_WITH_ID, SUBSCRIBE_WITH_ID_AND_VALUES ->
             outbox.subscribe(
                 readText(reader),
                 readText(reader),
                 reader.readVarint(),
-                operation == SUBSCRIBE_WITH_VALUES);
+                operation == SUBSCRIBE_WITH_VALUES || operation == SUBSCRIBE_WITH_ID_AND_VALUES,
+                operation == SUBSCRIBE_WITH_ID || operation == SUBSCRIBE_WITH_ID_AND_VALUES);
         case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
         case SWEEP -> store.recordSweep(reader.readVarint());

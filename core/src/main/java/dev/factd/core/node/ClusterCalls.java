@@ -98,14 +98,9 @@ final class ClusterCalls {
   }
 
   private static RequestException createPartialChangeError(ErrorDetail refusal) {
-    ErrorCode code =
-        switch (refusal.getCode()) {
-          case ERROR_CODE_UNAVAILABLE, ERROR_CODE_OVERLOADED ->
-              ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN;
-          default -> refusal.getCode();
-        };
     return new RequestException(
-        code, refusal.getMessage().replace(PARTIAL_CHANGE_SUFFIX, "") + PARTIAL_CHANGE_SUFFIX);
+        ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN,
+        refusal.getMessage().replace(PARTIAL_CHANGE_SUFFIX, "") + PARTIAL_CHANGE_SUFFIX);
   }
 
   static <T> CompletableFuture<List<T>> awaitAll(List<CompletableFuture<T>> futures) {

@@ -93,6 +93,12 @@ public final class Node implements NodeApi {
     member.loop.execute(member::start);
   }
 
+  /** Returns the first revision after the last recovery or restore, or 0. */
+  public long getRecoveryEpoch() {
+    return Math.max(
+        member.getEvidence().getRecoveryEpoch(), member.getLayout().getRestoreRevision());
+  }
+
   /** Hands over this node's leaderships, so that its stop needs no election timeout. */
   public CompletableFuture<Void> prepareToStop() {
     CompletableFuture<Void> completion = new CompletableFuture<>();

@@ -3,6 +3,7 @@ package dev.factd.core.notice;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
+import dev.factd.protocol.SubscriptionIdentity;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -11,6 +12,7 @@ public final class ConsumerSession {
   final ConsumerHello hello;
   final Session.Sink<ConsumeResponse> sink;
   private final Map<Integer, Long> acknowledgedVersions = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> sentIds = new ConcurrentHashMap<>();
 
   public ConsumerSession(ConsumerHello hello, Session.Sink<ConsumeResponse> sink) {
     this.hello = hello;
@@ -19,6 +21,21 @@ public final class ConsumerSession {
 
   public String getSubscription() {
     return hello.getSubscription();
+  }
+
+  /** Sends the id unless it was the last one sent for the shard. Runs on that shard's loop. */
+  void sendIdentity(int shard, long subscriptionId) {
+    if (!Long.valueOf(subscriptionId).equals(sentIds.put(shard, subscriptionId))) {
+      sink.sendResponse(
+          ConsumeResponse.newBuilder()
+              .addSubscriptions(
+                  SubscriptionIdentity.newBuilder().setShard(shard).setId(subscriptionId))
+              .build());
+    }
+  }
+
+  boolean isSameConsumer(ConsumerSession other) {
+    return hello.getConsumerId() != 0 && hello.getConsumerId() == other.hello.getConsumerId();
   }
 
   /** Returns whether the consumer has made progress in the shard. Runs on that shard's loop. */

@@ -141,7 +141,9 @@ public final class NoticeDelivery {
     if (subscription != null && !deletedNames.contains(name)) {
       long now = loop.getNanoTime();
       NoticeFeed feed = feeds.computeIfAbsent(name, _ -> new NoticeFeed(shard, subscription, now));
-      feed.setConsumers(registry.getSessions(name), now);
+      List<ConsumerSession> sessions = registry.getSessions(name);
+      sessions.forEach(session -> session.sendIdentity(shard, subscription.id()));
+      feed.setConsumers(sessions, now);
       readyFeeds.add(feed);
       sendNotices();
     }

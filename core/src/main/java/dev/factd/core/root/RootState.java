@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies stable root entries, identically on every node. Runs on the node loop. */
@@ -109,14 +110,14 @@ final class RootState {
     WriteId id = request.getId();
     WriteResponse.Builder response =
         WriteResponse.newBuilder().setRevision(revision).setHeldMs(write.getHeldMs());
-    if (history.isExpired(id)) {
-      return WriteHistory.buildResponse(
-          response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
-    }
     long[] hashes =
         request.getChangesList().stream()
             .mapToLong(isFormatOne ? Changes::getFormatOneHash : Changes::getHash)
             .toArray();
+    if (history.isExpired(id) || (!isBeforeFormatThree && isPartlyOvertaken(request, hashes))) {
+      return WriteHistory.buildResponse(
+          response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
+    }
     checkWrite(request, hashes, response);
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
       for (int index = 0; index < hashes.length; index++) {
@@ -144,6 +145,17 @@ final class RootState {
     WriteResponse result = WriteHistory.buildResponse(response);
     history.addResult(id, result);
     return result;
+  }
+
+  /** Whether later writes of the client have changed some, but not all, of the write's keys. */
+  private boolean isPartlyOvertaken(WriteRequest request, long[] hashes) {
+    return hashes.length > 1
+        && IntStream.range(0, hashes.length)
+                .filter(index -> !request.getChanges(index).hasInvalidateFact())
+                .mapToObj(index -> history.isOvertaken(request.getId(), hashes[index]))
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** Returns the version that all records that {@code request} has put share, or 0. */

@@ -113,15 +113,19 @@ final class WriteHistory {
         response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));
   }
 
-  /** Returns false if a later write of the same client has changed the key. */
+  /** Whether a later write of the same client has changed the key. */
+  boolean isOvertaken(WriteId id, long keyHash) {
+    int offset = offsets.get(combine(~id.getClientId(), keyHash));
+    return offset >= 0 && ring[offset + 2] > id.getSequence();
+  }
+
+  /** Returns false if the write {@link #isOvertaken}. */
   boolean claimKey(WriteId id, long keyHash, long revision) {
-    long identity = combine(~id.getClientId(), keyHash);
-    int offset = offsets.get(identity);
-    if (offset >= 0 && ring[offset + 2] > id.getSequence()) {
+    if (isOvertaken(id, keyHash)) {
       return false;
     }
     if (id.getOverlapsEarlierWrite()) {
-      add(identity, revision, id.getSequence());
+      add(combine(~id.getClientId(), keyHash), revision, id.getSequence());
     }
     return true;
   }

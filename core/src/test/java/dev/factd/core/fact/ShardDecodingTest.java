@@ -93,7 +93,7 @@ class ShardDecodingTest {
       assertThat(store.getOutbox().readBatchAfter(batch.getLastVersion() - 1)).isEqualTo(batch);
     }
     assertThat(store.getOutbox().getSubscriptions().values())
-        .containsExactly(new Outbox.Subscription("caché", "quote/", true, 0));
+        .containsExactly(new Outbox.Subscription("caché", 1, "quote/", true, 0));
     assertThat(store.getSweptRevision()).isEqualTo(sample.sweptRevision);
   }
 

@@ -344,6 +344,33 @@ class RootStateTest {
             .setSetHoldPolicy(HoldPolicy.newBuilder().setPrefix(prefix).setMaxHoldMs(0)));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, rate, WRITE_OUTCOME_HISTORY_EXPIRED, 1",
+    "3, rate fee, WRITE_OUTCOME_APPLIED, 2",
+    "2, rate, WRITE_OUTCOME_APPLIED, 2"
+  })
+  void partlyOvertakenWriteIsRefusedWholeSinceFormatThree(
+      int formatVersion, String laterKeys, WriteOutcome expectedOutcome, int expectedRowCount) {
+    RootState state = new RootState(new EvidenceTable());
+    WriteRequest.Builder later = createPut(1, 2, "rate").toBuilder();
+    if (laterKeys.contains("fee")) {
+      later.addChanges(createPut(1, 2, "fee").getChanges(0));
+    }
+    state.applyEntry(7, createEntry(later.build()));
+    WriteRequest earlier =
+        createPut(1, 1, "rate").toBuilder()
+            .addChanges(createPut(1, 1, "fee").getChanges(0))
+            .build();
+
+    RootState.Applied applied =
+        state.applyEntry(
+            8, createEntry(earlier).toBuilder().setFormatVersion(formatVersion).build());
+
+    assertThat(applied.responses().getFirst().getOutcome()).isEqualTo(expectedOutcome);
+    assertThat(state.table.getRowCount(KeyHash.EVIDENCE)).isEqualTo(expectedRowCount);
+  }
+
   private static WriteRequest createConditionalPut(long clientId, long version) {
     return createPut(clientId, 1, "rate").toBuilder()
         .addConditions(Condition.newBuilder().setKey("rate").setVersion(version))

@@ -65,7 +65,7 @@ public final class Restorer {
     }
     BackupDirectory.Contents contents = backup.readContents();
     long base = contents.chooseBaseVersion(now);
-    ClusterLayout layout = createLayout(contents.root().getHeader().getLayout());
+    ClusterLayout layout = createLayout(contents.root().getHeader().getLayout(), base);
     for (NodeInfo node : nodes) {
       DataDirectory.createPrivateDirectory(resolveDataDirectory(node.getId()));
       new LayoutFile(resolveDataDirectory(node.getId())).writeLayout(layout);
@@ -93,7 +93,7 @@ public final class Restorer {
     return new Result(clusterId, base, contents.summary());
   }
 
-  private ClusterLayout createLayout(ClusterLayout original) {
+  private ClusterLayout createLayout(ClusterLayout original, long base) {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
@@ -102,6 +102,7 @@ public final class Restorer {
     return ShardFounding.planNextLayout(initial, _ -> true).orElseThrow().toBuilder()
         .setFoundingShardCount(original.getFoundingShardCount())
         .setGeneration(LAYOUT_GENERATION)
+        .setRestoreRevision(base)
         .setClusterUid(original.getClusterUid())
         .build();
   }

@@ -52,6 +52,7 @@ public final class GrpcServer implements Closeable {
       InetSocketAddress address,
       NodeApi node,
       LongSupplier clusterUid,
+      LongSupplier recoveryEpoch,
       Authorizer authorizer,
       ServerInterceptor relay,
       @Nullable SslContext sslContext,
@@ -79,6 +80,8 @@ public final class GrpcServer implements Closeable {
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
+            // The last interceptor runs first, so a relayed call keeps the epoch of its target.
+            .intercept(new RecoveryEpochInterceptor(recoveryEpoch))
             .intercept(relay)
             .intercept(streamLimiter)
             .intercept(new ClusterUidInterceptor(clusterUid))

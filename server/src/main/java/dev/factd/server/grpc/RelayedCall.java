@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.protocol.Headers;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -10,6 +11,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,10 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
   /** Ends both sides of the call. */
   void close(Status status) {
+    close(status, new Metadata());
+  }
+
+  private void close(Status status, Metadata trailers) {
     if (isClosed) {
       return;
     }
@@ -61,7 +67,13 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     String description =
         ("relayed to node " + targetId + ": " + status.getDescription())
             + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
-    inbound.close(status.isOk() ? status : status.withDescription(description), new Metadata());
+    inbound.close(status.isOk() ? status : status.withDescription(description), trailers);
+  }
+
+  private static Metadata selectRelayedHeaders(Metadata targetHeaders) {
+    Metadata headers = new Metadata();
+    headers.merge(targetHeaders, Set.of(Headers.RECOVERY_EPOCH));
+    return headers;
   }
 
   @Override
@@ -133,7 +145,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
   private final class ResponseListener extends ClientCall.Listener<R> {
     @Override
     public void onHeaders(Metadata headers) {
-      runStep(() -> inbound.sendHeaders(new Metadata()));
+      runStep(() -> inbound.sendHeaders(selectRelayedHeaders(headers)));
     }
 
     @Override
@@ -147,7 +159,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      close(status);
+      close(status, selectRelayedHeaders(trailers));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 final class EventStream {
   private final HttpExchange exchange;
   private boolean isStarted;
+  private long sentId = -1;
 
   EventStream(HttpExchange exchange) {
     this.exchange = exchange;
@@ -16,6 +17,14 @@ final class EventStream {
 
   void sendEvent(String type, Object data) throws IOException {
     writeText("event: " + type + "\ndata: " + ProtoJson.format(data) + "\n\n");
+  }
+
+  /** Sets the id that the client sends as Last-Event-ID when it reconnects. It never decreases. */
+  synchronized void sendId(long id) throws IOException {
+    if (id > sentId) {
+      sentId = id;
+      writeText("id: " + id + "\n\n");
+    }
   }
 
   /** A write is the only way to learn that the client has disconnected. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.api.Cancellation;
+import dev.factd.protocol.Headers;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -20,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class HttpExchange {
   private static final Pattern TARGET = Pattern.compile("(?i:https?://[^/]*)?(/[^?#]*)\\??([^#]*)");
 
   private final HttpConnection connection;
+  private final LongSupplier recoveryEpoch;
   private final HttpHeaders responseHeaders =
       new DefaultHttpHeaders()
           .set("Cache-Control", "no-store")
@@ -49,7 +52,8 @@ final class HttpExchange {
   private boolean isKeepAlive;
   private boolean isStreaming;
 
-  HttpExchange(HttpConnection connection) {
+  HttpExchange(HttpConnection connection, LongSupplier recoveryEpoch) {
+    this.recoveryEpoch = recoveryEpoch;
     this.connection = connection;
   }
 
@@ -149,6 +153,7 @@ final class HttpExchange {
     // A client that got no 100 Continue may or may not send its body.
     isKeepAlive &= !isContinueExpected;
     response.headers().add(responseHeaders).set("Content-Type", contentType);
+    response.headers().set(Headers.RECOVERY_EPOCH.name(), recoveryEpoch.getAsLong());
     HttpUtil.setKeepAlive(response, isKeepAlive);
     connection.writeMessage(response);
   }

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -42,11 +43,13 @@ public final class HttpGateway {
 
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final HttpConfig config;
+  private final LongSupplier recoveryEpoch;
   private final List<Route> routes;
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
 
-  public HttpGateway(HttpConfig config, NodeApi node) {
+  public HttpGateway(HttpConfig config, NodeApi node, LongSupplier recoveryEpoch) {
+    this.recoveryEpoch = recoveryEpoch;
     this.config = config;
     routes =
         Stream.of(
@@ -112,7 +115,7 @@ public final class HttpGateway {
     try {
       HttpExchange exchange;
       do {
-        exchange = new HttpExchange(connection);
+        exchange = new HttpExchange(connection, recoveryEpoch);
         handleExchange(exchange);
       } while (exchange.finishResponse());
     } catch (IOException | HttpException _) {

@@ -1,5 +1,6 @@
 package dev.factd.server.http;
 
+import com.google.common.primitives.Longs;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,9 +32,13 @@ final class NoticeRoutes {
 
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
-  /** {@code sentVersions} has the last version that was sent for each shard. */
+  /**
+   * @param knownId the subscription's id on the client's earlier stream, or Long.MAX_VALUE
+   * @param sentVersions the last version that was sent for each shard
+   */
   private record OpenStream(
       String subscription,
+      long knownId,
       CompletableFuture<NoticeConsumer> consumer,
       Map<Integer, Long> sentVersions) {}
 
@@ -51,6 +57,7 @@ final class NoticeRoutes {
   }
 
   private void streamNotices(HttpCall call) throws IOException {
+    long knownId = parseLastEventId(call);
     if (!streamPermits.tryAcquire()) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_OVERLOADED,
@@ -58,15 +65,16 @@ final class NoticeRoutes {
     }
     EventStream events = new EventStream(call.getExchange());
     OpenStream stream =
-        new OpenStream(call.getKey(), new CompletableFuture<>(), new ConcurrentHashMap<>());
+        new OpenStream(
+            call.getKey(), knownId, new CompletableFuture<>(), new ConcurrentHashMap<>());
     streams.put(call, stream);
     try (FactdClient client = FactdClient.connect(createClientOptions(call));
         NoticeConsumer consumer =
             client.consumeWithManualAcknowledgement(
                 call.getKey(), batch -> sendBatch(stream, batch, events))) {
       stream.consumer().complete(consumer);
-      sendHeartbeats(call, consumer, events);
-    } catch (AccessDeniedException | CompletionException e) {
+      sendHeartbeats(call, stream, events);
+    } catch (AccessDeniedException | CompletionException | HttpException e) {
       if (e.getCause() instanceof IOException disconnection) {
         throw disconnection;
       }
@@ -77,21 +85,48 @@ final class NoticeRoutes {
     }
   }
 
+  private static long parseLastEventId(HttpCall call) {
+    String header = call.getExchange().getRequestHeaders().get("Last-Event-ID");
+    Long id = header == null ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(header);
+    if (id == null) {
+      throw HttpException.createInvalidArgument(
+          "Last-Event-ID must be the id of an earlier stream");
+    }
+    return id;
+  }
+
+  /** The consumer lives only as long as the stream, so the client keeps the id between streams. */
+  private static void sendSubscriptionId(OpenStream stream, EventStream events) throws IOException {
+    OptionalLong id = stream.consumer().join().getSubscriptionId();
+    if (id.isEmpty()) {
+      return;
+    }
+    if (id.getAsLong() > stream.knownId()) {
+      throw new HttpException(
+          ErrorCode.ERROR_CODE_NOT_FOUND,
+          "the subscription was deleted and created again since Last-Event-ID, so notices are lost");
+    }
+    events.sendId(id.getAsLong());
+  }
+
   private static void sendBatch(OpenStream stream, NoticeBatch batch, EventStream events)
       throws IOException {
+    sendSubscriptionId(stream, events);
     stream.sentVersions().merge(batch.getShard(), batch.getLastVersion(), Math::max);
     events.sendEvent("notices", batch);
   }
 
   /** Returns or throws when the consumer, the connection or the token ends. */
-  private static void sendHeartbeats(HttpCall call, NoticeConsumer consumer, EventStream events)
+  private static void sendHeartbeats(HttpCall call, OpenStream stream, EventStream events)
       throws IOException, AccessDeniedException {
-    CompletableFuture<Boolean> isEnded = consumer.getTermination().thenApply(_ -> true);
+    CompletableFuture<Boolean> isEnded =
+        stream.consumer().join().getTermination().thenApply(_ -> true);
     while (!isEnded
         .copy()
         .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .join()) {
       call.getGrant().checkNotRevoked();
+      sendSubscriptionId(stream, events);
       events.sendHeartbeat();
     }
   }

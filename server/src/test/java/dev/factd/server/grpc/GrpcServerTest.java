@@ -56,6 +56,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -78,6 +79,7 @@ final class GrpcServerTest {
   private volatile Consumer<WorkRequest> workHandler = _ -> {};
   private volatile ByteString lookupValue = ByteString.EMPTY;
   private volatile Authorizer.Grant grant = () -> {};
+  private volatile long recoveryEpoch;
   private final Closer resources = Closer.create();
   private NodeApi node;
   private GrpcServer server;
@@ -114,6 +116,7 @@ final class GrpcServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
             () -> 0,
+            () -> recoveryEpoch,
             (_, _) -> () -> grant.checkNotRevoked(),
             new RelayInterceptor(
                 nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
@@ -462,6 +465,29 @@ final class GrpcServerTest {
     assertThatThrownBy(() -> readAll(call))
         .hasMessageStartingWith(
             "INVALID_ARGUMENT: " + (isRelayed ? "relayed to node 2: " : "") + "malformed request");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamHasOneRecoveryEpoch(boolean isRelayed) throws Exception {
+    recoveryEpoch = 7;
+    AtomicReference<Metadata> headers = new AtomicReference<>();
+    AtomicReference<Metadata> trailers = new AtomicReference<>();
+    var call =
+        FactdGrpc.newBlockingV2Stub(isRelayed ? startRelay() : channel)
+            .withInterceptors(MetadataUtils.newCaptureMetadataInterceptor(headers, trailers))
+            .work();
+    await().until(workSink::isDone);
+    workSink.join().sendResponse(WorkResponse.getDefaultInstance());
+    call.read();
+    assertThat(headers.get().getAll(Headers.RECOVERY_EPOCH)).containsExactly("7");
+
+    recoveryEpoch = 8;
+    workSink.join().sendResponse(WorkResponse.getDefaultInstance());
+
+    assertThatThrownBy(call::read).hasMessageContainingAll("UNAVAILABLE", "new recovery epoch");
+    assertThat(trailers.get().getAll(Headers.RECOVERY_EPOCH)).containsExactly("8");
+    assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
   }
 
   @Test

@@ -49,7 +49,7 @@ final class HttpFramingTest {
     ports = PortReservation.reserveAny(1);
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort());
-    new HttpGateway(new HttpConfig(address, List.of(), "", directory, null), node).start();
+    new HttpGateway(new HttpConfig(address, List.of(), "", directory, null), node, () -> 7).start();
   }
 
   @AfterAll
@@ -114,5 +114,10 @@ final class HttpFramingTest {
                 + "Content-Length: 0||");
     assertThat(response).containsSubsequence("200 OK", "400 Bad Request", "200 OK");
     assertThat(writtenValues).containsExactly("a", "");
+  }
+
+  @Test
+  void responseHasTheRecoveryEpoch() throws IOException {
+    assertThat(sendRequest(PUT + "Content-Length: 3||new")).contains("factd-recovery-epoch: 7\r\n");
   }
 }

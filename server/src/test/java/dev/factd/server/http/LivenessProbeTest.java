@@ -28,7 +28,8 @@ final class LivenessProbeTest {
       String endpoint = "127.0.0.1:" + ports.getBasePort();
       InetSocketAddress address =
           new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), ports.getBasePort());
-      new HttpGateway(new HttpConfig(address, List.of(), endpoint, directory, null), node).start();
+      new HttpGateway(new HttpConfig(address, List.of(), endpoint, directory, null), node, () -> 0)
+          .start();
 
       HttpResponse<String> response =
           client.send(

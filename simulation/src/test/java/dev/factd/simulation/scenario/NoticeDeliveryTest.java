@@ -13,6 +13,7 @@ import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.client.ClientStream;
 import dev.factd.simulation.client.Subscriber;
@@ -25,6 +26,7 @@ class NoticeDeliveryTest {
   /** One stream to the leader of shard 0, which acknowledges only on request. */
   private static final class ManualConsumer {
     final List<Notice> notices = new ArrayList<>();
+    final List<Long> subscriptionIds = new ArrayList<>();
     private final ClientStream<ConsumeRequest, ConsumeResponse> stream;
 
     ManualConsumer(TestCluster context, String subscription, long id) {
@@ -33,10 +35,10 @@ class NoticeDeliveryTest {
               context.cluster,
               SHARD_LEADER,
               NodeApi::openConsumeSession,
-              response ->
-                  response
-                      .getBatchesList()
-                      .forEach(batch -> notices.addAll(batch.getNoticesList())));
+              response -> {
+                response.getSubscriptionsList().forEach(item -> subscriptionIds.add(item.getId()));
+                response.getBatchesList().forEach(batch -> notices.addAll(batch.getNoticesList()));
+              });
       stream.sendRequest(
           ConsumeRequest.newBuilder()
               .setHello(ConsumerHello.newBuilder().setSubscription(subscription).setConsumerId(id))
@@ -97,6 +99,47 @@ class NoticeDeliveryTest {
       context.putEvidence("rate", 3);
       context.waitUntil(() -> first.notices.size() == 3);
       assertThat(second.notices).hasSize(1);
+    }
+  }
+
+  @Test
+  void onlyARecreatedSubscriptionHasANewId() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<Long> ids = new ArrayList<>();
+      for (boolean isDeleted : List.of(false, false, true)) {
+        if (isDeleted) {
+          context.waitFor(
+              context
+                  .getApi(0)
+                  .unsubscribe(UnsubscribeRequest.newBuilder().setName("cache").build()));
+        }
+        subscribe(context, "cache", false);
+        ManualConsumer consumer = new ManualConsumer(context, "cache", ids.size() + 1L);
+        context.waitUntil(() -> !consumer.subscriptionIds.isEmpty());
+        ids.add(consumer.subscriptionIds.getFirst());
+        consumer.stream.close();
+      }
+
+      assertThat(ids.get(1)).isEqualTo(ids.get(0));
+      assertThat(ids.get(2)).isGreaterThan(ids.get(0));
+    }
+  }
+
+  /** The node cannot know that the connection of the old stream is dead. */
+  @Test
+  void newStreamOfAConsumerReplacesItsOldOne() {
+    try (TestCluster context = new TestCluster(1)) {
+      subscribe(context, "cache", false);
+      ManualConsumer oldStream = new ManualConsumer(context, "cache", 1);
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntil(() -> oldStream.notices.size() == 1);
+
+      ManualConsumer newStream = new ManualConsumer(context, "cache", 1);
+      context.runFor(500);
+
+      assertThat(newStream.notices).isEqualTo(oldStream.notices);
+      assertThat(getCacheStatus(context).getConsumerCount()).isOne();
     }
   }
 

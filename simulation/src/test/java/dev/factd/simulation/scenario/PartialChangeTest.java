@@ -40,6 +40,32 @@ class PartialChangeTest {
     }
   }
 
+  @SeededTest
+  void subscribeThatOnlyALaterShardRefusesHasAnUnknownOutcome(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      NodeApi api = context.getApi(0);
+      SubscribeRequest request = SubscribeRequest.newBuilder().setName("cache").build();
+      context.waitFor(api.subscribe(request));
+      int groupId = LeaderDirectory.getGroupId(1);
+      context.electLeader(groupId, 1);
+      context.network.dropMessages((_, _, channel) -> channel == groupId);
+      context.cluster.crashNode(1);
+      context.runFor(3_000);
+      waitForErrorCode(
+          context, api.unsubscribe(UnsubscribeRequest.newBuilder().setName("cache").build()));
+      context.healNetwork();
+      context.cluster.startNode(1);
+      context.waitUntil(() -> context.cluster.hasNodeCaughtUp(1));
+
+      var subscription = api.subscribe(request.toBuilder().setPrefix("other/").build());
+
+      assertThat(waitForErrorCode(context, subscription))
+          .isEqualTo(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
+      assertThat(subscription.exceptionNow())
+          .hasMessageContaining("shard 1 has subscription cache");
+    }
+  }
+
   private static DefineRequest createRequest(TestCluster context, int... shards) {
     return context.createDefineRequest(
         IntStream.of(shards)

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
@@ -39,22 +40,27 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
 /** Exposes the Java SDK to the conformance suite. conformance/README.md describes the protocol. */
 public final class JavaDriver {
   private final ClientOptions options;
-  private final FactdClient client;
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Queue<String> startedKeys = new ConcurrentLinkedQueue<>();
+  private FactdClient client;
   private Worker worker;
   private NoticeConsumer consumer;
 
   private JavaDriver(Duration timeout) throws IOException {
+    ClientOptions plaintextOptions =
+        ClientOptions.of(System.getenv("FACTD_ENDPOINTS")).withTimeout(timeout);
+    String caFile = System.getenv("FACTD_CA_FILE");
     options =
-        ClientOptions.of(System.getenv("FACTD_ENDPOINTS"))
-            .withTimeout(timeout)
-            .withCaFile(Path.of(System.getenv("FACTD_CA_FILE")))
-            .withToken(Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))));
+        caFile == null
+            ? plaintextOptions
+            : plaintextOptions
+                .withCaFile(Path.of(caFile))
+                .withToken(Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))));
     client = FactdClient.connect(options);
   }
 
@@ -108,6 +114,13 @@ public final class JavaDriver {
             client.waitForRepairs(call.path(1).asLong(), toDuration(call.path(2)));
         yield List.of(progress.getIsDone(), progress.getFailedCount());
       }
+      case "start_compare_and_set" ->
+          client.async().compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).isDone();
+      case "start_put_all" ->
+          client.async().putAll(Maps.toMap(toKeys(call.path(1)), _ -> ByteString.EMPTY)).isDone();
+      case "start_delete_fact" -> client.async().deleteFact(name).isDone();
+      case "publish_value" ->
+          client.createPublisher().publish(name, toBytes(call.path(2))).isDone();
       case "get_started_keys" -> startedKeys;
       case "get_notices" -> notices;
       default -> {
@@ -120,6 +133,12 @@ public final class JavaDriver {
   private void runCommand(JsonNode call) throws InterruptedException {
     String name = call.path(1).asText();
     switch (call.path(0).asText()) {
+      case "set_timeout" -> client = client.withTimeout(toDuration(call.path(1)));
+      case "put_large_values" ->
+          client.putAll(
+              IntStream.range(0, call.path(1).asInt())
+                  .boxed()
+                  .collect(toMap(String::valueOf, _ -> ByteString.copyFrom(new byte[1_000_000]))));
       case "delete" -> client.delete(name);
       case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
       case "deploy_version" -> client.deployFunctionVersion(name, call.path(2).asInt());

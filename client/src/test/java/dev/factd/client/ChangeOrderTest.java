@@ -1,0 +1,179 @@
+package dev.factd.client;
+
+import static dev.factd.client.WriteTest.createOutcome;
+import static dev.factd.client.WriteTest.respond;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponses;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A change waits for the earlier changes of its keys. To see that one was not sent, a test makes a
+ * later call for another key, which must arrive first.
+ */
+class ChangeOrderTest extends ClientTestBase {
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value");
+
+  private final FactdClient client = connectPinnedClient();
+  private final AsyncFactdClient async = client.async();
+
+  private static Definition createDefinition(String key) {
+    return Definition.newBuilder().setKey(key).build();
+  }
+
+  private static void applyWrites(FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange) {
+    respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+  }
+
+  private Change takeChange() throws InterruptedException {
+    return cluster.writes.takeExchange().request().getRequests(0).getChanges(0);
+  }
+
+  private void assertNoWriteWasSent() throws InterruptedException {
+    var unused = async.delete("marker");
+    assertThat(takeChange().getDeleteEvidence()).isEqualTo("marker");
+  }
+
+  @Test
+  void writeWaitsForACompareAndSetThatWaitsItself() throws Exception {
+    var unused = async.put("key", VALUE);
+    var put = cluster.writes.takeExchange();
+    unused = async.compareAndSet("key", 0, VALUE);
+    unused = async.delete("key");
+    assertNoWriteWasSent();
+
+    applyWrites(put);
+    var compareAndSet = cluster.writes.takeExchange();
+    assertThat(compareAndSet.request().getRequests(0).getConditionsList()).hasSize(1);
+    assertNoWriteWasSent();
+
+    applyWrites(compareAndSet);
+    assertThat(takeChange().getDeleteEvidence()).isEqualTo("key");
+  }
+
+  @Test
+  void keyThatIsOnlyTestedKeepsItsOrder() throws Exception {
+    var unused = async.put("lock", VALUE);
+    var put = cluster.writes.takeExchange();
+    unused =
+        async.write(
+            WriteRequest.newBuilder()
+                .addConditions(Condition.newBuilder().setKey("lock"))
+                .addChanges(Change.newBuilder().setDeleteEvidence("owner"))
+                .build());
+    unused = client.createPublisher().publish("lock", VALUE);
+    assertNoWriteWasSent();
+
+    applyWrites(put);
+    assertThat(takeChange().getDeleteEvidence()).isEqualTo("owner");
+    assertNoWriteWasSent();
+  }
+
+  @Test
+  void atomicWriteOverlapsOnlyWritesOfTheSameKeys() throws Exception {
+    var unused = async.putAll(Map.of("first", VALUE, "second", VALUE));
+    var earlier = cluster.writes.takeExchange();
+    unused = async.putAll(Map.of("second", VALUE, "first", VALUE));
+    var later = cluster.writes.takeExchange();
+    unused = async.delete("first");
+    assertNoWriteWasSent();
+
+    applyWrites(later);
+    applyWrites(earlier);
+
+    assertThat(takeChange().getDeleteEvidence()).isEqualTo("first");
+  }
+
+  @Test
+  void asynchronousCompareAndSetWaitsForAnother() throws Exception {
+    var unused = async.compareAndSet("key", 5, VALUE);
+    cluster.writes.takeExchange();
+    var second = client.withTimeout(Duration.ofSeconds(1)).async().compareAndSet("key", 5, VALUE);
+
+    assertThatThrownBy(second::join).hasCauseInstanceOf(RetryableException.class);
+    assertNoWriteWasSent();
+  }
+
+  /** Otherwise the holds of a contended key would add up. */
+  @Test
+  void blockingCompareAndSetDoesNotWaitForAnother() throws Exception {
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      var unused =
+          CompletableFuture.runAsync(
+              () -> client.withTimeout(Duration.ofHours(1)).compareAndSet("key", 5, VALUE),
+              task -> new Thread(task).start());
+
+      assertThat(cluster.writes.takeExchange().request().getRequests(0).getId().getSequence())
+          .isEqualTo(sequence);
+    }
+  }
+
+  @Test
+  void defineWaitsForADelete() throws Exception {
+    var unusedDelete = async.deleteFact("key");
+    var delete = cluster.writes.takeExchange();
+    var define = client.withTimeout(Duration.ofSeconds(1)).async().define(createDefinition("key"));
+    assertThatThrownBy(define::join).hasCauseInstanceOf(RetryableException.class);
+
+    var unused = async.define(createDefinition("key"));
+    cluster.revision = 500;
+    applyWrites(delete);
+
+    assertThat(cluster.defines.takeExchange().request().getBaseRevision()).isEqualTo(500);
+  }
+
+  @Test
+  void deleteWaitsForAChunkThatIsNotSentYet() throws Exception {
+    List<Definition> definitions =
+        IntStream.range(0, 40_000).mapToObj(index -> createDefinition("key" + index)).toList();
+    var unusedDefine = async.defineAll(definitions);
+    var unused = async.deleteFact("key39999");
+    assertNoWriteWasSent();
+
+    for (int chunk = 0; chunk < 5; chunk++) {
+      completeCall(cluster.defines.takeExchange(), DefineResponse.getDefaultInstance());
+    }
+
+    assertThat(takeChange().getDeleteFact()).isEqualTo("key39999");
+  }
+
+  @Test
+  void failedBulkDefineReleasesItsUnsentChunks() throws Exception {
+    cluster.defines.setHandler(exchange -> exchange.failStream(Status.INVALID_ARGUMENT));
+    var unusedDefine =
+        async.defineAll(
+            IntStream.range(0, 40_000).mapToObj(index -> createDefinition("key" + index)).toList());
+    var unused = async.deleteFact("key39999");
+
+    assertThat(takeChange().getDeleteFact()).isEqualTo("key39999");
+  }
+
+  @Test
+  void subscriptionChangesKeepTheirOrder() throws Exception {
+    var unused = async.subscribe("name", "first/");
+    var first = cluster.subscribes.takeExchange();
+    var second = client.withTimeout(Duration.ofSeconds(1)).async().subscribe("name", "second/");
+    assertThatThrownBy(second::join).hasCauseInstanceOf(RetryableException.class);
+
+    unused = async.subscribe("name", "third/");
+    completeCall(first, SubscribeResponse.getDefaultInstance());
+
+    assertThat(cluster.subscribes.takeExchange().request().getPrefix()).isEqualTo("third/");
+  }
+}
