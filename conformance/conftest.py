@@ -2,9 +2,10 @@
 
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
+from fakes import FakeNode
 from harness import TIMEOUT_S, Cluster, Driver
 
 
@@ -36,6 +37,17 @@ def sdk(cluster: Cluster, pytestconfig: pytest.Config) -> Iterator[Driver]:
     driver = Driver(pytestconfig.getoption("sdk"), cluster.environment, TIMEOUT_S)
     yield driver
     driver.stop()
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def node(stack: ExitStack) -> FakeNode:
+    return stack.enter_context(closing(FakeNode(0)))
 
 
 @pytest.fixture

@@ -2,9 +2,11 @@
 
 import json
 import sys
+import threading
 import time
 from contextlib import suppress
 from dataclasses import replace
+from functools import cached_property
 
 from factd import (
     Client,
@@ -16,6 +18,7 @@ from factd import (
     Function,
     LookupResult,
     NoticeBatch,
+    Publisher,
     Worker,
     WriteOutcome,
 )
@@ -35,6 +38,29 @@ class Operations:
 
     def compare_and_set(self, key: str, version: int, value: str) -> bool:
         return self._client.compare_and_set(key, version, value.encode()).outcome == WriteOutcome.WRITE_OUTCOME_APPLIED
+
+    def set_timeout(self, timeout_s: int) -> None:
+        # The Python SDK has no view with another timeout.
+        self._client._cluster.options = replace(self._options, timeout_s=timeout_s)
+
+    def put_large_values(self, value_count: int) -> None:
+        self._client.put_all({str(index): bytes(1_000_000) for index in range(value_count)})
+
+    def start_compare_and_set(self, key: str, version: int, value: str) -> None:
+        threading.Thread(target=self.compare_and_set, args=[key, version, value]).start()
+
+    def start_put_all(self, keys: list[str]) -> None:
+        threading.Thread(target=self._client.put_all, args=[dict.fromkeys(keys, b"")]).start()
+
+    def start_delete_fact(self, key: str) -> None:
+        threading.Thread(target=self._client.delete_fact, args=[key]).start()
+
+    def publish_value(self, key: str, value: str) -> None:
+        self._publisher.publish(key, value.encode())
+
+    @cached_property
+    def _publisher(self) -> Publisher:
+        return self._client.create_publisher()
 
     def delete(self, key: str) -> None:
         self._client.delete(key)

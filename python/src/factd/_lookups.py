@@ -6,7 +6,8 @@ from collections.abc import Sequence
 
 from google.protobuf.message import Message
 
-from factd._cluster import Call, Cluster
+from factd._calls import Call
+from factd._cluster import Cluster
 from factd.errors import PermanentError, create_error
 from factd.v1.facts_pb2 import FactStatus, LookupRequest, LookupResponse, LookupResult
 
@@ -57,6 +58,6 @@ class _LookupCall(Call[LookupResponse]):
         self._request = request
         self._wait_deadline = wait_deadline
 
-    def _send_attempt(self, address: str, request: Message) -> bytes:
+    def _send_attempt(self, address: str, request: Message) -> LookupResponse:
         self._request.wait_ms = max(0, math.ceil((self._wait_deadline - time.monotonic()) * 1000))
         return super()._send_attempt(address, self._request)

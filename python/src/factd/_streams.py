@@ -1,10 +1,12 @@
 """Bidirectional streams that reconnect, through another node if their own is unreachable."""
 
+import itertools
 import logging
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
 from functools import partial
 from queue import SimpleQueue
 from typing import Protocol
@@ -12,8 +14,10 @@ from typing import Protocol
 import grpc
 from google.protobuf.message import Message
 
-from factd._cluster import PROBE_DELAY_S, PROBE_TIMEOUT_S, Cluster
-from factd.errors import FactdError, PermanentError, RetryableError, convert_rpc_error
+from factd._calls import fetch_topology
+from factd._cluster import PROBE_TIMEOUT_S, Cluster
+from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
+from factd.errors import FactdError, PermanentError, RetryableError
 
 LOGGER = logging.getLogger("factd")
 
@@ -42,7 +46,7 @@ class RateLimitedLog:
 
 
 class StreamListener(Protocol):
-    """The calls for one stream come in order, on that stream's thread."""
+    """The calls for one stream come in order, one at a time."""
 
     def on_open(self, stream: "Stream") -> None: ...
 
@@ -62,9 +66,15 @@ class Stream:
         self.address = address
         self.ended = threading.Event()
         self.response_count = 0
+        # The listener sets this while it has requests that the node must answer.
+        self.is_response_due = False
+        self._identity = cluster.identity
         self._listener = listener
+        # Guards the calls of the listener.
+        self._lock = threading.Lock()
         self._requests: SimpleQueue[bytes | None] = SimpleQueue()
-        self._call = cluster.start_stream(address, method, iter(self._requests.get, None), node_id)
+        self.connection, self._call = cluster.start_stream(address, method, iter(self._requests.get, None), node_id)
+        listener.on_open(self)
         start_thread("stream", self._read_responses)
 
     def send_request(self, request: Message) -> None:
@@ -76,19 +86,31 @@ class Stream:
     def cancel(self) -> None:
         self._call.cancel()
 
+    def close(self) -> None:
+        """End the stream without waiting for gRPC, which a blocked socket can delay for ever."""
+        self.cancel()
+        self.finish_requests()
+        with self._lock:
+            if not self.ended.is_set():
+                self._listener.on_end(self)
+                self.ended.set()
+
     def _read_responses(self) -> None:
         try:
-            self._listener.on_open(self)
             for payload in self._call:
+                self._identity.check_response(self.address, self._call)
                 self.response_count += 1
-                self._listener.on_response(self, payload)
+                with self._lock:
+                    if not self.ended.is_set():
+                        self._listener.on_response(self, payload)
         except grpc.RpcError as rpc_error:
-            if isinstance(error := convert_rpc_error(self.address, rpc_error), PermanentError):
+            error = self._identity.convert_error(self.address, rpc_error, is_unary=False)
+            if isinstance(error, PermanentError):
                 self._listener.on_permanent_error(error)
+        except RetryableError as error:
+            LOGGER.debug("reopening a stream: %s", error)
         finally:
-            self.finish_requests()
-            self._listener.on_end(self)
-            self.ended.set()
+            self.close()
 
 
 class StreamSet:
@@ -102,6 +124,8 @@ class StreamSet:
         self._closed = threading.Event()
         self._streams: dict[int | None, Stream] = {}
         self._node_threads: dict[int, threading.Thread] = {}
+        self._timeout_tick_counts: dict[int | None, int] = {}
+        self._rotations: defaultdict[int | None, Iterator[int]] = defaultdict(itertools.count)
         self._start_loop(self._follow_membership if to_every_node else lambda: self._run_stream(None))
 
     def close(self) -> None:
@@ -136,8 +160,12 @@ class StreamSet:
         return start_thread("connect", repeat_step)
 
     def _follow_membership(self) -> bool:
-        topology = self._cluster.fetch_topology(time.monotonic() + 2 * PROBE_TIMEOUT_S)
-        for node in topology.nodes:
+        if self._node_threads:
+            # The preferred node answers even while it is cut off from the others, and then learns of no new member.
+            with suppress(RetryableError):
+                self._cluster.probe_node(self._choose_next_address(None))
+        fetch_topology(self._cluster, time.monotonic() + 2 * PROBE_TIMEOUT_S)
+        for node in self._cluster.topology.nodes:
             thread = self._node_threads.get(node.id)
             if thread is None or not thread.is_alive():
                 self._node_threads[node.id] = self._start_loop(partial(self._run_stream, node.id))
@@ -153,11 +181,14 @@ class StreamSet:
             if self._closed.is_set():
                 return False
             stream = self._streams[node_id] = Stream(self._cluster, address, node_id, self._method, self._listener)
+        timeout_tick_count = self._timeout_tick_counts.pop(node_id, MIN_TIMEOUT_TICK_COUNT)
+        watchdog = Watchdog(self._cluster, stream.connection, node_id, timeout_tick_count)
         # The next attempt reports an error that persists.
-        with suppress(FactdError):
-            self._watch_stream(stream, node_id, direct_address)
-        stream.cancel()
-        stream.ended.wait()
+        with suppress(FactdError), closing(stream), closing(watchdog):
+            self._watch_stream(stream, watchdog, node_id, direct_address)
+        stream.connection.release_reference()
+        if watchdog.timeout_tick_count > timeout_tick_count:
+            self._timeout_tick_counts[node_id] = watchdog.timeout_tick_count
         return True
 
     def _find_address(self, node_id: int | None) -> str | None:
@@ -165,16 +196,31 @@ class StreamSet:
             return self._cluster.get_preferred_address()
         return next((node.client_address for node in self._cluster.topology.nodes if node.id == node_id), None)
 
+    def _choose_next_address(self, node_id: int | None) -> str:
+        addresses = sorted(self._cluster.list_addresses())
+        return addresses[next(self._rotations[node_id]) % len(addresses)]
+
     def _choose_route(self, direct_address: str, node_id: int | None) -> str:
-        if node_id is not None and self._is_reachable(direct_address, node_id):
+        if node_id is None:
+            try:
+                self._cluster.probe_node(direct_address)
+            except RetryableError:
+                self._cluster.demote_address(direct_address)
+                raise
             return direct_address
-        address = self._cluster.get_preferred_address()
+        if self._is_reachable(direct_address, node_id):
+            return direct_address
+        # The preferred node may be cut off from the target, so the others take turns as a second relay.
+        with suppress(RetryableError):
+            return self._probe_relay(self._cluster.get_preferred_address(), node_id)
+        return self._probe_relay(self._choose_next_address(node_id), node_id)
+
+    def _probe_relay(self, address: str, node_id: int) -> str:
         try:
             self._cluster.probe_node(address, node_id)
         except RetryableError:
             # A relay is not at fault if its target is down. _follow_membership demotes a dead one.
-            if node_id is None:
-                self._cluster.demote_address(address)
+            self._cluster.reconnect_load_balancer(address)
             raise
         return address
 
@@ -186,14 +232,15 @@ class StreamSet:
             return False
         return True
 
-    def _watch_stream(self, stream: Stream, node_id: int | None, direct_address: str) -> None:
+    def _watch_stream(self, stream: Stream, watchdog: Watchdog, node_id: int | None, direct_address: str) -> None:
         """Return when the stream has ended, or no longer needs its relay. Raise if its node is unresponsive."""
         response_count = 0
         route_check_time = time.monotonic() + _DIRECT_ROUTE_CHECK_INTERVAL_S
-        while not stream.ended.wait(PROBE_DELAY_S):
-            if stream.response_count == response_count:
-                self._cluster.check_liveness(stream.address, node_id)
-            response_count = stream.response_count
+        while not stream.ended.wait(TICK_S):
+            if stream.response_count != response_count:
+                response_count = stream.response_count
+                watchdog.record_response()
+            watchdog.tick(is_response_due=stream.is_response_due)
             if stream.address != direct_address and time.monotonic() > route_check_time:
                 if self._is_reachable(direct_address, node_id):
                     return

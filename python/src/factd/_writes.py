@@ -2,11 +2,15 @@
 
 import secrets
 import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
-from factd._cluster import Call, Cluster
+from factd._calls import Call, discover_nodes
+from factd._cluster import Cluster
+from factd._locks import Key, KeyLocks, LockSet, Mode
 from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
-from factd.v1.evidence_pb2 import WriteId, WriteOutcome, WriteRequest, WriteResponse
+from factd.v1.evidence_pb2 import Change, WriteId, WriteOutcome, WriteRequest, WriteResponse
 
 
 def find_rejection(response: WriteResponse) -> FactdError | None:
@@ -21,6 +25,7 @@ class Writer:
     """Sends the writes of one client. Thread-safe."""
 
     def __init__(self, cluster: Cluster) -> None:
+        self.locks = KeyLocks()
         self._cluster = cluster
         self._lock = threading.Lock()
         self._client_id = secrets.randbits(64) | 1
@@ -29,20 +34,31 @@ class Writer:
         # The writes that are in flight, or that were abandoned and may still be applied.
         self._unresolved_count = 0
 
-    def create_id(self) -> WriteId:
-        """Return an id without its base_revision. Call resolve_write once the write has a definite outcome."""
+    def register_write(self, request: WriteRequest, reusable_locks: LockSet | None = None) -> LockSet:
+        """Set the id of `request`, and request its locks, so that sequences and locks have the same order."""
+        locks = _create_locks(request)
         with self._lock:
             self._last_sequence += 1
             self._unresolved_count += 1
-            return WriteId(
-                client_id=self._client_id,
-                sequence=self._last_sequence,
-                overlaps_earlier_write=self._unresolved_count > 1,
+            request.id.CopyFrom(
+                WriteId(
+                    client_id=self._client_id,
+                    sequence=self._last_sequence,
+                    base_revision=self.get_base_revision(),
+                    overlaps_earlier_write=self._unresolved_count > 1,
+                )
             )
+            return self.locks.request_locks(locks, reusable_locks)
 
-    def resolve_write(self) -> None:
-        with self._lock:
-            self._unresolved_count -= 1
+    @contextmanager
+    def lock_keys(self, namespace: str, names: Iterable[str], deadline: float) -> Iterator[None]:
+        """Order a change that is no write."""
+        locks = self.locks.request_locks(LockSet({(namespace, name): Mode.EXCLUSIVE for name in names}))
+        try:
+            self.locks.wait_for_locks(locks, deadline)
+            yield
+        finally:
+            self.locks.release_locks(locks)
 
     def get_base_revision(self) -> int:
         return max(self._known_revision, self._cluster.topology.revision)
@@ -52,26 +68,57 @@ class Writer:
 
     def send_write(self, request: WriteRequest) -> WriteResponse:
         deadline = self._cluster.compute_deadline()
-        self._cluster.discover_nodes(deadline)
-        response = self._send_with_new_id(request, deadline)
-        # The response has a recent revision, on which the next id is based.
-        while response.outcome == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
-            response = self._send_with_new_id(request, deadline)
-        if rejection := find_rejection(response):
-            raise rejection
+        locks = self.register_write(request)
+        try:
+            self.locks.wait_for_locks(locks, deadline)
+            response = self._send_attempts(request, deadline)
+        except (PermanentError, RetryableError):
+            self._resolve_write()
+            raise
+        finally:
+            self.locks.release_locks(locks)
+        self._resolve_write()
         return response
 
-    def _send_with_new_id(self, request: WriteRequest, deadline: float) -> WriteResponse:
-        request.id.CopyFrom(self.create_id())
-        request.id.base_revision = self.get_base_revision()
+    def _resolve_write(self) -> None:
+        with self._lock:
+            self._unresolved_count -= 1
+
+    def _send_attempts(self, request: WriteRequest, deadline: float) -> WriteResponse:
+        discover_nodes(self._cluster, deadline)
         call = Call(self._cluster, "Write", WriteResponse, deadline, is_change=True)
-        try:
+        while True:
+            # The sequence stays, so a renewed write keeps its order.
+            request.id.base_revision = self.get_base_revision()
             response = call.send_request(request)
-        except (PermanentError, RetryableError):
-            self.resolve_write()
-            raise
-        self.record_revision(response.revision)
-        if response.outcome == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED and call.may_be_applied:
-            raise create_unknown_outcome("an earlier attempt is older than the cluster's retry history")
-        self.resolve_write()
-        return response
+            self.record_revision(response.revision)
+            if (rejection := find_rejection(response)) is None:
+                return response
+            if call.may_be_applied:
+                raise create_unknown_outcome(rejection)
+            if response.outcome != WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
+                raise rejection
+
+
+def _create_locks(request: WriteRequest) -> LockSet:
+    modes = dict.fromkeys(map(_get_key, request.changes), Mode.WRITE)
+    is_single_update = len(request.changes) == len(request.conditions) == 1 and request.conditions[0].version != 0
+    update_mode = Mode.BLOCKING_COMPARE_AND_SET if is_single_update else Mode.EXCLUSIVE
+    for key in {("evidence", condition.key) for condition in request.conditions}:
+        modes[key] = update_mode if key in modes else Mode.TEST
+    replaced_keys = frozenset(_get_key(change) for change in request.changes if not change.invalidate_fact)
+    return LockSet(modes, hash(replaced_keys) if len(replaced_keys) > 1 else 0)
+
+
+def _get_key(change: Change) -> Key:
+    match change.WhichOneof("change"):
+        case "put":
+            return "evidence", change.put.key
+        case "delete_evidence":
+            return "evidence", change.delete_evidence
+        case "redefine_fact" | "invalidate_fact" | "delete_fact":
+            return "fact", change.redefine_fact.key or change.invalidate_fact or change.delete_fact
+        case "set_hold_policy":
+            return "hold policy", change.set_hold_policy.prefix
+        case _:
+            return "function", change.set_function_version.function

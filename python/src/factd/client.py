@@ -6,14 +6,13 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from typing import Self, TypeVar
 
-from google.protobuf.message import Message
-
-from factd._cluster import Call, Cluster, Response
+from factd._calls import Call, fetch_topology, send_read
+from factd._cluster import Cluster
 from factd._limits import check_value, split_into_batches
 from factd._lookups import look_up_batch
 from factd._writes import Writer
 from factd.consumer import NoticeConsumer
-from factd.errors import PermanentError
+from factd.errors import FactdError, PermanentError, create_unknown_outcome
 from factd.options import ClientOptions
 from factd.publisher import Publisher
 from factd.v1.cluster_pb2 import Topology
@@ -109,7 +108,7 @@ class Client:
 
     def get_all(self, keys: Iterable[str]) -> GetResponse:
         """Read evidence records at one revision."""
-        return self._cluster.call("Get", GetRequest(keys=keys), GetResponse)
+        return send_read(self._cluster, "Get", GetRequest(keys=keys), GetResponse)
 
     def scan_evidence(self, prefix: str = "") -> Iterator[EvidenceRecord]:
         for page in self._iterate_pages("ScanEvidence", ScanEvidenceRequest(prefix=prefix), ScanEvidenceResponse):
@@ -119,11 +118,15 @@ class Client:
         return self.define_all([Definition(key=key, function=function, parameters=parameters)])
 
     def define_all(self, definitions: Iterable[Definition]) -> DefineResponse:
-        """Define any number of facts. This is not atomic, so an error may follow some batches. It is safe to repeat."""
+        """Define any number of facts. This is not atomic, and is safe to repeat. The timeout applies to each batch."""
         total = DefineResponse()
-        for batch in split_into_batches(definitions, Definition.ByteSize):
-            request = DefineRequest(definitions=batch, base_revision=self.get_all([]).revision)
-            response = self._send_change("Define", request, DefineResponse)
+        for index, batch in enumerate(split_into_batches(definitions, Definition.ByteSize)):
+            try:
+                response = self._define_batch(batch)
+            except FactdError as error:
+                if index == 0:
+                    raise
+                raise create_unknown_outcome(f"only some definitions were applied: {error}") from error
             total.created_count += response.created_count
             total.conflicting_keys.extend(response.conflicting_keys)
         return total
@@ -170,7 +173,7 @@ class Client:
         return look_up_batch(self._cluster, list(keys), time.monotonic() + wait_s, is_consistent=True)
 
     def explain(self, key: str) -> ExplainResponse:
-        return self._cluster.call("Explain", ExplainRequest(key=key), ExplainResponse)
+        return send_read(self._cluster, "Explain", ExplainRequest(key=key), ExplainResponse)
 
     def scan_facts(self, prefix: str = "") -> Iterator[ScannedFact]:
         """Yield each fact with its definition and its value."""
@@ -207,8 +210,8 @@ class Client:
         while True:
             wait_s = min(_REPAIR_POLL_S, max(0, deadline - time.monotonic()))
             request = WaitForRepairsRequest(revision=revision, wait_ms=math.ceil(wait_s * 1000))
-            progress = self._cluster.call(
-                "WaitForRepairs", request, RepairProgress, self._cluster.compute_deadline(wait_s)
+            progress = send_read(
+                self._cluster, "WaitForRepairs", request, RepairProgress, self._cluster.compute_deadline(wait_s)
             )
             if progress.is_done or time.monotonic() >= deadline:
                 return progress
@@ -220,14 +223,11 @@ class Client:
 
     def subscribe(self, name: str, prefix: str = "", *, include_values: bool = False) -> None:
         """Create a durable subscription to every later commit. Repeating this changes nothing."""
-        request = SubscribeRequest(
-            name=name, prefix=prefix, include_values=include_values, request_id=self._create_request_id()
-        )
-        self._send_change("Subscribe", request, SubscribeResponse)
+        request = SubscribeRequest(name=name, prefix=prefix, include_values=include_values)
+        self._change_subscription("Subscribe", request, SubscribeResponse)
 
     def unsubscribe(self, name: str) -> None:
-        request = UnsubscribeRequest(name=name, request_id=self._create_request_id())
-        self._send_change("Unsubscribe", request, UnsubscribeResponse)
+        self._change_subscription("Unsubscribe", UnsubscribeRequest(name=name), UnsubscribeResponse)
 
     def consume(self, name: str, handler: Callable[[NoticeBatch], object]) -> NoticeConsumer:
         """Pass a subscription's notices to `handler`, at least once, and in version order within each shard."""
@@ -236,21 +236,33 @@ class Client:
         return consumer
 
     def get_topology(self) -> Topology:
-        return self._cluster.fetch_topology()
+        return fetch_topology(self._cluster)
 
-    def _create_request_id(self) -> int:
-        return self._cluster.call("CreateRequestId", CreateRequestIdRequest(), CreateRequestIdResponse).request_id
+    def _define_batch(self, definitions: list[Definition]) -> DefineResponse:
+        deadline = self._cluster.compute_deadline()
+        with self._writer.lock_keys("fact", (definition.key for definition in definitions), deadline):
+            revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
+            request = DefineRequest(definitions=definitions, base_revision=revision)
+            return Call(self._cluster, "Define", DefineResponse, deadline, is_change=True).send_request(request)
 
-    def _send_change(self, method: str, request: Message, response_type: type[Response]) -> Response:
-        return Call(
-            self._cluster, method, response_type, self._cluster.compute_deadline(), is_change=True
-        ).send_request(request)
+    def _change_subscription(
+        self,
+        method: str,
+        request: SubscribeRequest | UnsubscribeRequest,
+        response_type: type[SubscribeResponse | UnsubscribeResponse],
+    ) -> None:
+        deadline = self._cluster.compute_deadline()
+        with self._writer.lock_keys("subscription", [request.name], deadline):
+            request.request_id = send_read(
+                self._cluster, "CreateRequestId", CreateRequestIdRequest(), CreateRequestIdResponse, deadline
+            ).request_id
+            Call(self._cluster, method, response_type, deadline, is_change=True).send_request(request)
 
     def _iterate_pages(
         self, method: str, request: ScanEvidenceRequest | ScanFactsRequest | ListFactsRequest, page_type: type[_Page]
     ) -> Iterator[_Page]:
         while True:
-            page = self._cluster.call(method, request, page_type)
+            page = send_read(self._cluster, method, request, page_type)
             yield page
             if not page.next_cursor:
                 return

@@ -1,5 +1,6 @@
 """The consumer of a durable subscription."""
 
+import inspect
 import secrets
 import threading
 from collections.abc import Callable
@@ -9,7 +10,10 @@ from factd._cluster import Cluster
 from factd._service import Service, Termination
 from factd._streams import Stream, StreamSet
 from factd.errors import PermanentError
+from factd.v1.common_pb2 import ErrorCode
 from factd.v1.notices_pb2 import Acknowledgement, ConsumeRequest, ConsumeResponse, ConsumerHello, NoticeBatch
+
+_DEFERRED_HANDLER_MESSAGE = "handler must process a batch before it returns, so it cannot be async or a generator"
 
 
 class NoticeConsumer(Service):
@@ -19,6 +23,9 @@ class NoticeConsumer(Service):
     """
 
     def __init__(self, cluster: Cluster, subscription: str, handler: Callable[[NoticeBatch], object]) -> None:
+        if inspect.iscoroutinefunction(handler):
+            raise TypeError(_DEFERRED_HANDLER_MESSAGE)
+        self._delivered_versions: dict[int, int] = {}
         self._termination = Termination(f"the consumer of subscription {subscription!r}")
         self._handler = handler
         self._close_timeout_s = cluster.options.timeout_s
@@ -42,13 +49,24 @@ class NoticeConsumer(Service):
                     break
                 # The next stream repeats the batches of one that has ended.
                 if not stream.ended.is_set():
-                    if batch.notices:
-                        self._handler(batch)
+                    self._deliver_new_notices(batch)
                     acknowledgement = Acknowledgement(shard=batch.shard, version=batch.last_version)
                     stream.send_request(ConsumeRequest(acknowledgements=[acknowledgement]))
         except BaseException as error:
             self._termination.stop_service(error)
         self._streams.close()
+
+    def _deliver_new_notices(self, batch: NoticeBatch) -> None:
+        """A new leader repeats unacknowledged notices, and a deposed one may send them after newer ones."""
+        delivered_version = self._delivered_versions.get(batch.shard, 0)
+        self._delivered_versions[batch.shard] = max(delivered_version, batch.last_version)
+        del batch.notices[: sum(notice.version <= delivered_version for notice in batch.notices)]
+        if batch.notices:
+            result = self._handler(batch)
+            if inspect.iscoroutine(result):
+                result.close()
+            if inspect.iscoroutine(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+                raise TypeError(_DEFERRED_HANDLER_MESSAGE)
 
 
 class _Receiver:
@@ -58,12 +76,18 @@ class _Receiver:
         self.batches: SimpleQueue[tuple[Stream, NoticeBatch] | None] = SimpleQueue()
         self._hello = ConsumerHello(subscription=subscription, consumer_id=secrets.randbits(64) | 1)
         self._termination = termination
+        self._subscription_ids: dict[int, int] = {}
 
     def on_open(self, stream: Stream) -> None:
         stream.send_request(ConsumeRequest(hello=self._hello))
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
-        for batch in ConsumeResponse.FromString(payload).batches:
+        response = ConsumeResponse.FromString(payload)
+        for identity in response.subscriptions:
+            if self._subscription_ids.setdefault(identity.shard, identity.id) != identity.id:
+                message = f"subscription {self._hello.subscription} was deleted and created again, so notices are lost"
+                self.on_permanent_error(PermanentError(ErrorCode.ERROR_CODE_NOT_FOUND, message))
+        for batch in response.batches:
             self.batches.put((stream, batch))
 
     def on_end(self, stream: Stream) -> None:

@@ -64,5 +64,9 @@ def create_unknown_outcome(cause: object) -> FactdError:
     return UnknownOutcomeError(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN, f"the change may have been applied: {cause}")
 
 
+def create_unavailable(message: str) -> RetryableError:
+    return RetryableError(ErrorCode.ERROR_CODE_UNAVAILABLE, message)
+
+
 def create_invalid_argument(message: str) -> FactdError:
     return PermanentError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, message)

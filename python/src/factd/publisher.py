@@ -8,6 +8,7 @@ from itertools import islice
 
 from factd._cluster import Cluster
 from factd._limits import check_key, check_value, split_into_batches
+from factd._locks import LockSet
 from factd._streams import Stream, StreamSet, start_thread
 from factd._writes import Writer, find_rejection
 from factd.errors import FactdError, PermanentError, RetryableError, create_error, create_unknown_outcome
@@ -25,6 +26,8 @@ _MAX_SENT_COUNT = 16_384
 class _PendingValue:
     key: str
     request: WriteRequest
+    # Shared with the values that this one has replaced.
+    locks: LockSet
     deadline: float
     # The attempts that no node has definitely refused.
     unresolved_attempt_count: int = 0
@@ -34,6 +37,7 @@ class Publisher:
     """Sends each key at most every 10 ms, without waiting for acknowledgements. Thread-safe.
 
     A newer value replaces one that is unsent or unacknowledged, and an older value never overwrites a newer one.
+    Values keep their order with the client's other writes.
     Create it with Client.create_publisher.
     """
 
@@ -63,16 +67,20 @@ class Publisher:
 
 
 class _Sender:
-    """Holds the latest unacknowledged value of each key, and sends it until it has an outcome."""
+    """Holds the latest unacknowledged value of each key, and sends it until it has an outcome.
+
+    A conditional write of the key separates its earlier values from the later ones, which get new locks.
+    """
 
     def __init__(self, cluster: Cluster, writer: Writer) -> None:
         self._cluster = cluster
         self._writer = writer
         self._condition = threading.Condition()
-        self._latest_values: dict[str, _PendingValue] = {}
+        self._newest_locks: dict[str, LockSet] = {}
+        self._latest_values: dict[LockSet, _PendingValue] = {}
         # For each key of _latest_values, the sequence of its oldest value that no outcome covers.
-        self._oldest_sequences: dict[str, int] = {}
-        self._unsent_values: dict[str, _PendingValue] = {}
+        self._oldest_sequences: dict[LockSet, int] = {}
+        self._unsent_values: dict[LockSet, _PendingValue] = {}
         self._sent_values: dict[int, _PendingValue] = {}
         self._stream: Stream | None = None
         self._next_send_time = 0.0
@@ -85,22 +93,23 @@ class _Sender:
         with self._condition:
             if self._stop_error:
                 raise self._stop_error
-            if key not in self._latest_values and len(self._latest_values) >= _MAX_PENDING_COUNT:
+            if key not in self._newest_locks and len(self._latest_values) >= _MAX_PENDING_COUNT:
                 raise RetryableError(ErrorCode.ERROR_CODE_OVERLOADED, f"{_MAX_PENDING_COUNT} keys are unacknowledged")
             # The id is never resolved, because a replaced value may stay in flight without an outcome.
-            request = WriteRequest(changes=[Change(put=Put(key=key, value=value))], id=self._writer.create_id())
-            pending = _PendingValue(key, request, self._cluster.compute_deadline())
-            self._latest_values[key] = self._unsent_values[key] = pending
-            self._oldest_sequences.setdefault(key, request.id.sequence)
+            request = WriteRequest(changes=[Change(put=Put(key=key, value=value))])
+            locks = self._newest_locks[key] = self._writer.register_write(request, self._newest_locks.get(key))
+            pending = _PendingValue(key, request, locks, self._cluster.compute_deadline())
+            self._latest_values[locks] = self._unsent_values[locks] = pending
+            self._oldest_sequences.setdefault(locks, request.id.sequence)
             if len(self._unsent_values) == 1:
                 self._condition.notify_all()
 
     def flush(self) -> None:
         with self._condition:
             for value in list(self._latest_values.values()):
-                while self._oldest_sequences.get(value.key, math.inf) <= value.request.id.sequence:
+                while self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
                     # A key that is published continuously has a new deadline with each value.
-                    if time.monotonic() > value.deadline and self._latest_values[value.key] is not value:
+                    if time.monotonic() > value.deadline and self._latest_values[value.locks] is not value:
                         raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
                     self._condition.wait(_EXPIRY_CHECK_INTERVAL_S)
             failure, self._first_failure = self._first_failure, None
@@ -123,6 +132,7 @@ class _Sender:
                 self._writer.record_revision(response.revision)
                 if value := self._sent_values.pop(response.sequence, None):
                     self._handle_response(stream, value, response)
+            stream.is_response_due = bool(self._sent_values)
             self._condition.notify_all()
 
     def on_permanent_error(self, error: PermanentError) -> None:
@@ -152,8 +162,8 @@ class _Sender:
         self._last_refusal = str(error)
         if isinstance(error, PermanentError):
             self._fail_value(value, error)
-        elif self._latest_values.get(value.key) is value:
-            self._unsent_values[value.key] = value
+        elif self._latest_values.get(value.locks) is value:
+            self._unsent_values[value.locks] = value
             self._next_send_time = time.monotonic() + _RETRY_DELAY_S
 
     def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
@@ -162,11 +172,16 @@ class _Sender:
         self._finish_value(value)
 
     def _finish_value(self, value: _PendingValue) -> None:
-        if self._latest_values.get(value.key) is value:
-            del self._latest_values[value.key], self._oldest_sequences[value.key]
-            self._unsent_values.pop(value.key, None)
-        elif value.key in self._oldest_sequences:
-            self._oldest_sequences[value.key] = max(self._oldest_sequences[value.key], value.request.id.sequence + 1)
+        if self._latest_values.get(value.locks) is value:
+            del self._latest_values[value.locks], self._oldest_sequences[value.locks]
+            self._unsent_values.pop(value.locks, None)
+            self._writer.locks.release_locks(value.locks)
+            if self._newest_locks.get(value.key) is value.locks:
+                del self._newest_locks[value.key]
+        elif value.locks in self._oldest_sequences:
+            self._oldest_sequences[value.locks] = max(
+                self._oldest_sequences[value.locks], value.request.id.sequence + 1
+            )
 
     def _run_timers(self) -> None:
         expiry_check_time = 0.0
@@ -187,12 +202,16 @@ class _Sender:
             self._fail_value(value, RetryableError(ErrorCode.ERROR_CODE_UNAVAILABLE, message))
 
     def _send_values(self, stream: Stream) -> None:
-        values = list(islice(self._unsent_values.values(), max(0, _MAX_SENT_COUNT - len(self._sent_values))))
+        ready_values = (value for value in self._unsent_values.values() if self._writer.locks.is_acquired(value.locks))
+        values = list(islice(ready_values, max(0, _MAX_SENT_COUNT - len(self._sent_values))))
         for value in values:
-            del self._unsent_values[value.key]
-            if value.unresolved_attempt_count == 0:
+            del self._unsent_values[value.locks]
+            # The retry history may have dropped a later write that precedes a new base revision.
+            is_renewable = not value.locks.has_later_write or not value.request.id.base_revision
+            if value.unresolved_attempt_count == 0 and is_renewable:
                 value.request.id.base_revision = self._writer.get_base_revision()
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
+        stream.is_response_due = bool(self._sent_values)
         for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):
             stream.send_request(WriteRequests(requests=batch))

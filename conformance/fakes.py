@@ -1,0 +1,233 @@
+"""Nodes whose responses a test scripts, and a TCP proxy with faults. Both listen on loopback."""
+
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from queue import SimpleQueue
+from typing import Any
+
+import grpc
+from factd.v1.cluster_pb2 import NodeInfo, NodeStatus, ShardInfo, Topology
+from factd.v1.evidence_pb2 import (
+    EvidenceRecord,
+    GetResponse,
+    WriteOutcome,
+    WriteRequest,
+    WriteRequests,
+    WriteResponse,
+    WriteResponses,
+)
+from factd.v1.facts_pb2 import DefineRequest, DefineResponse, ScanFactsRequest, ScanFactsResponse
+from factd.v1.notices_pb2 import ConsumeRequest, ConsumeResponse, Notice, NoticeBatch, SubscriptionIdentity
+from harness import TIMEOUT_S
+
+EPOCH_HEADER = "factd-recovery-epoch"
+
+
+@dataclass
+class ConsumerStream:
+    acknowledged_versions: list[int] = field(default_factory=list)
+    # None ends the stream.
+    responses: SimpleQueue[ConsumeResponse | None] = field(default_factory=SimpleQueue)
+
+    def send_notices(self, *versions: int, subscription_id: int = 1) -> None:
+        notices = [Notice(key="key", version=version, value=str(version).encode()) for version in versions]
+        self.responses.put(
+            ConsumeResponse(
+                batches=[NoticeBatch(notices=notices, last_version=versions[-1])] if versions else [],
+                subscriptions=[SubscriptionIdentity(id=subscription_id)],
+            )
+        )
+
+
+class FakeNode:
+    """A plaintext node of a cluster with one shard. By default it applies every change."""
+
+    def __init__(self, node_id: int) -> None:
+        self.topology = Topology(node_id=node_id, cluster_uid=1, revision=100, root_leader=0, shards=[ShardInfo()])
+        self.epoch = 0
+        self.value = b"value"
+        # If set, the node refuses every read and write, as if it were cut off from its peers.
+        self.is_partitioned = False
+        self.holds_writes = False
+        self.writes: list[WriteRequest] = []
+        self.defines: list[DefineRequest] = []
+        # The first defines fail with these. None lets one succeed. gRPC's own statuses have no epoch.
+        self.define_failures: list[grpc.StatusCode | None] = []
+        self.has_trailers = True
+        self._held_writes: list[tuple[WriteRequest, SimpleQueue[WriteResponse | None]]] = []
+        self._lock = threading.Lock()
+        self._consumer_streams: SimpleQueue[ConsumerStream] = SimpleQueue()
+        unary_handlers: dict[str, Callable[[bytes, Any], Any]] = {
+            "GetTopology": lambda *_: self.topology,
+            "GetNodeStatus": lambda *_: NodeStatus(topology=self.topology),
+            "Get": self._get,
+            "Write": self._write,
+            "Define": self._define,
+            "ScanFacts": self._scan_facts,
+        }
+        handlers = {name: self._wrap_unary(handler) for name, handler in unary_handlers.items()} | {
+            "StreamWrites": grpc.stream_stream_rpc_method_handler(self._stream_writes, WriteRequests.FromString),
+            "Consume": grpc.stream_stream_rpc_method_handler(self._consume, ConsumeRequest.FromString),
+        }
+        self._server = grpc.server(
+            ThreadPoolExecutor(64),
+            [grpc.method_handlers_generic_handler("factd.v1.Factd", handlers)],
+            options=[("grpc.max_receive_message_length", -1), ("grpc.so_reuseport", 0)],
+        )
+        self.port: int = self._server.add_insecure_port("127.0.0.1:0")
+        self.address = f"127.0.0.1:{self.port}"
+        self.set_members(self.address)
+        self._server.start()
+
+    def set_members(self, *addresses: str) -> None:
+        topology = Topology.FromString(self.topology.SerializeToString())
+        topology.ClearField("nodes")
+        topology.nodes.extend(NodeInfo(id=index, client_address=address) for index, address in enumerate(addresses))
+        topology.revision += 1
+        self.topology = topology
+
+    def take_consumer_stream(self) -> ConsumerStream:
+        return self._consumer_streams.get(timeout=TIMEOUT_S)
+
+    def release_writes(self) -> None:
+        with self._lock:
+            self.holds_writes = False
+            while self._held_writes:
+                request, responses = self._held_writes.pop(0)
+                outcome = WriteOutcome.WRITE_OUTCOME_APPLIED
+                responses.put(WriteResponse(outcome=outcome, revision=200, sequence=request.id.sequence))
+
+    def close(self) -> None:
+        self._server.stop(None)
+
+    def _wrap_unary(self, handler: Callable[[bytes, Any], Any]) -> Any:
+        def handle_call(payload: bytes, context: Any) -> bytes:
+            metadata = [(EPOCH_HEADER, str(self.epoch))]
+            context.send_initial_metadata(metadata)
+            if self.has_trailers:
+                context.set_trailing_metadata(metadata)
+            return bytes(handler(payload, context).SerializeToString())
+
+        return grpc.unary_unary_rpc_method_handler(handle_call)
+
+    def _check_partition(self, context: Any) -> None:
+        if self.is_partitioned:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "no majority")
+
+    def _get(self, payload: bytes, context: Any) -> GetResponse:
+        self._check_partition(context)
+        # The Java SDK probes with reads, which must stay small.
+        record = EvidenceRecord(version=1, value=b"" if b"factd.probe" in payload else self.value)
+        return GetResponse(records=[record], revision=self.topology.revision)
+
+    def _scan_facts(self, payload: bytes, context: Any) -> ScanFactsResponse:
+        page = ScanFactsResponse()
+        page.facts.add().definition.key = str(ScanFactsRequest.FromString(payload).shard)
+        return page
+
+    def _define(self, payload: bytes, context: Any) -> DefineResponse:
+        with self._lock:
+            self.defines.append(DefineRequest.FromString(payload))
+            code = self.define_failures.pop(0) if self.define_failures else None
+        if code:
+            context.abort(code, "scripted failure")
+        return DefineResponse()
+
+    def _accept_write(self, request: WriteRequest, responses: SimpleQueue[WriteResponse | None]) -> None:
+        with self._lock:
+            self.writes.append(request)
+            self._held_writes.append((request, responses))
+        if not self.holds_writes:
+            self.release_writes()
+
+    def _write(self, payload: bytes, context: Any) -> WriteResponse:
+        self._check_partition(context)
+        responses: SimpleQueue[WriteResponse | None] = SimpleQueue()
+        if not context.add_callback(lambda: responses.put(None)):
+            responses.put(None)
+        self._accept_write(WriteRequest.FromString(payload), responses)
+        return responses.get() or WriteResponse()
+
+    def _stream_writes(self, messages: Iterator[WriteRequests], context: Any) -> Iterator[bytes]:
+        self._check_partition(context)
+        responses: SimpleQueue[WriteResponse | None] = SimpleQueue()
+
+        def accept_writes(message: WriteRequests) -> None:
+            for request in message.requests:
+                self._accept_write(request, responses)
+
+        for response in self._run_stream(messages, accept_writes, responses, context):
+            yield WriteResponses(responses=[response]).SerializeToString()
+
+    def _consume(self, messages: Iterator[ConsumeRequest], context: Any) -> Iterator[bytes]:
+        stream = ConsumerStream()
+
+        def accept_request(request: ConsumeRequest) -> None:
+            if request.HasField("hello"):
+                self._consumer_streams.put(stream)
+            stream.acknowledged_versions.extend(item.version for item in request.acknowledgements)
+
+        for response in self._run_stream(messages, accept_request, stream.responses, context):
+            yield response.SerializeToString()
+
+    def _run_stream(
+        self, requests: Iterator[Any], handler: Callable[[Any], None], responses: SimpleQueue[Any], context: Any
+    ) -> Iterator[Any]:
+        def read_requests() -> None:
+            with suppress(grpc.RpcError):
+                for request in requests:
+                    handler(request)
+            responses.put(None)
+
+        context.send_initial_metadata([(EPOCH_HEADER, str(self.epoch))])
+        threading.Thread(target=read_requests, daemon=True).start()
+        return iter(responses.get, None)
+
+
+class FaultProxy:
+    """Forwards each new connection to `target_port`."""
+
+    def __init__(self, target_port: int) -> None:
+        self.target_port = target_port
+        self.bytes_per_second: float | None = None
+        self._listener = socket.socket()
+        # A small buffer makes the writes of a client block soon after the proxy stops reading.
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        self._listener.bind(("127.0.0.1", 0))
+        self._listener.listen()
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self._sockets = [self._listener]
+        self._frozen_sockets: set[socket.socket] = set()
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def freeze_connections(self) -> None:
+        """Stop reading from the existing connections, and leave them open."""
+        self._frozen_sockets.update(self._sockets)
+
+    def stop(self) -> None:
+        for connection in self._sockets:
+            with suppress(OSError), connection:
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def _accept_connections(self) -> None:
+        with suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                upstream = socket.create_connection(("127.0.0.1", self.target_port))
+                self._sockets += [client, upstream]
+                for pair in ((client, upstream), (upstream, client)):
+                    threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
+
+    def _copy_bytes(self, source: socket.socket, target: socket.socket) -> None:
+        with suppress(OSError):
+            while (data := source.recv(1 << 14)) and source not in self._frozen_sockets:
+                target.sendall(data)
+                if self.bytes_per_second:
+                    time.sleep(len(data) / self.bytes_per_second)
+            if source not in self._frozen_sockets:
+                target.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,217 @@
+"""The rules that every SDK must keep under faults, against scripted nodes."""
+
+import os
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+
+import grpc
+import pytest
+from fakes import FakeNode, FaultProxy
+from harness import TIMEOUT_S, Driver, DriverError, wait_until
+
+Connect = Callable[..., Driver]
+
+
+@pytest.fixture
+def second_node(stack: ExitStack) -> FakeNode:
+    return stack.enter_context(closing(FakeNode(1)))
+
+
+@pytest.fixture
+def proxy(stack: ExitStack, node: FakeNode) -> FaultProxy:
+    """The only route to `node`, which advertises it."""
+    proxy = FaultProxy(node.port)
+    stack.callback(proxy.stop)
+    node.set_members(proxy.address)
+    return proxy
+
+
+@pytest.fixture
+def connect(stack: ExitStack, pytestconfig: pytest.Config) -> Connect:
+    def connect(endpoint: str) -> Driver:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("FACTD_")}
+        driver = Driver(pytestconfig.getoption("sdk"), environment | {"FACTD_ENDPOINTS": endpoint}, TIMEOUT_S)
+        stack.callback(driver.stop)
+        driver.call("get", "key")
+        return driver
+
+    return connect
+
+
+def assert_times_out(sdk: Driver, operation: str, *arguments: object) -> str:
+    """Return the message of the error, which must say that nothing has changed."""
+    sdk.call("set_timeout", 1)
+    with pytest.raises(DriverError, match=r"^Retryable") as failure:
+        sdk.call(operation, *arguments)
+    sdk.call("set_timeout", TIMEOUT_S)
+    return str(failure.value)
+
+
+def test_compare_and_set_waits_for_a_published_value(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("publish_value", "key", "published")
+    assert_times_out(sdk, "compare_and_set", "key", 5, "overtaking")
+    sdk.start_call("compare_and_set", "key", 5, "waiting")
+    wait_until(lambda: node.writes)
+    node.release_writes()
+    assert sdk.read_result()
+    assert list(dict.fromkeys(write.changes[0].put.value for write in node.writes)) == [b"published", b"waiting"]
+
+
+def test_published_value_waits_for_a_compare_and_set(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("start_compare_and_set", "key", 5, "conditional")
+    wait_until(lambda: node.writes)
+    sdk.call("publish_value", "key", "published")
+    sdk.call("publish_value", "marker", "marker")
+    wait_until(lambda: any(write.changes[0].put.key == "marker" for write in node.writes))
+    assert {write.changes[0].put.value for write in node.writes} == {b"conditional", b"marker"}
+    node.release_writes()
+    wait_until(lambda: any(write.changes[0].put.value == b"published" for write in node.writes))
+
+
+def test_put_waits_for_an_atomic_write_of_more_keys(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("start_put_all", ["first", "second"])
+    wait_until(lambda: node.writes)
+    assert_times_out(sdk, "put", "first", "overtaking")
+    assert all(len(write.changes) == 2 for write in node.writes)
+
+
+def test_define_waits_for_a_delete_of_its_fact(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("start_delete_fact", "key")
+    wait_until(lambda: node.writes)
+    assert_times_out(sdk, "define", "function", {"key": ""})
+    assert not node.defines
+    node.release_writes()
+    assert sdk.call("define", "function", {"key": ""}) == []
+
+
+@pytest.mark.parametrize("last_code", [grpc.StatusCode.ABORTED, grpc.StatusCode.INVALID_ARGUMENT])
+def test_refusal_after_a_lost_response_is_an_unknown_outcome(
+    node: FakeNode, connect: Connect, last_code: grpc.StatusCode
+) -> None:
+    node.define_failures = [grpc.StatusCode.UNAVAILABLE, last_code]
+    with pytest.raises(DriverError, match=r"^UnknownOutcome"):
+        connect(node.address).call("define", "function", {"key": ""})
+
+
+def test_resource_exhausted_of_grpc_itself_is_no_refusal(node: FakeNode, connect: Connect) -> None:
+    node.has_trailers = False
+    node.define_failures = [grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.INVALID_ARGUMENT]
+    with pytest.raises(DriverError, match=r"^UnknownOutcome"):
+        connect(node.address).call("define", "function", {"key": ""})
+
+
+def test_partly_applied_bulk_define_is_an_unknown_outcome(node: FakeNode, connect: Connect) -> None:
+    node.define_failures = [None, grpc.StatusCode.INVALID_ARGUMENT]
+    with pytest.raises(DriverError, match=r"^UnknownOutcome"):
+        connect(node.address).call("define", "function", dict.fromkeys(map(str, range(9000)), ""))
+
+
+def test_deposed_leader_delivers_no_older_notice(node: FakeNode, second_node: FakeNode, connect: Connect) -> None:
+    for member in (node, second_node):
+        member.set_members(node.address, second_node.address)
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    old_leader, new_leader = node.take_consumer_stream(), second_node.take_consumer_stream()
+    new_leader.send_notices(1, 2, 3)
+    wait_until(lambda: 3 in new_leader.acknowledged_versions)
+    old_leader.send_notices(1, 2)
+    wait_until(lambda: 2 in old_leader.acknowledged_versions)
+    old_leader.send_notices(3, 4)
+    wait_until(lambda: 4 in old_leader.acknowledged_versions)
+    assert sdk.call("get_notices") == ["key=1", "key=2", "key=3", "key=4"]
+
+
+def test_consumer_of_a_recreated_subscription_stops(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    stream = node.take_consumer_stream()
+    stream.send_notices(subscription_id=10)
+    stream.responses.put(None)
+    node.take_consumer_stream().send_notices(7, subscription_id=20)
+    with pytest.raises(DriverError, match=r"^Permanent.*deleted and created again"):
+        sdk.call("wait_for_consumer")
+    assert sdk.call("get_notices") == []
+
+
+def test_topology_of_another_cluster_is_not_used(node: FakeNode, connect: Connect) -> None:
+    node.topology.shards.add()
+    sdk = connect(node.address)
+    own_topology = node.topology
+    node.set_members(node.address)
+    node.topology.cluster_uid = 2
+    del node.topology.shards[1]
+    wait_until(lambda: "another cluster" in assert_times_out(sdk, "scan_facts", ""))
+    node.topology = own_topology
+    assert sdk.call("scan_facts", "") == ["0", "1"]
+
+
+def test_answer_of_an_older_recovery_epoch_is_discarded(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.epoch = 7
+    assert sdk.call("get", "key") == "value"
+    node.epoch = 0
+    wait_until(lambda: "recovery epoch 0, and the client has seen 7" in assert_times_out(sdk, "get", "key"))
+
+
+def test_open_stream_of_an_older_recovery_epoch_is_replaced(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    stream = node.take_consumer_stream()
+    stream.send_notices(1)
+    wait_until(lambda: stream.acknowledged_versions)
+    node.epoch = 7
+    sdk.call("get", "key")
+    stream.send_notices(2)
+    stream = node.take_consumer_stream()
+    stream.send_notices(8)
+    wait_until(lambda: stream.acknowledged_versions)
+    assert sdk.call("get_notices") == ["key=1", "key=8"]
+
+
+def test_consumer_finds_a_member_that_its_endpoint_does_not_know(
+    stack: ExitStack, node: FakeNode, second_node: FakeNode, connect: Connect
+) -> None:
+    for member in (node, second_node):
+        member.set_members(node.address, second_node.address)
+    connect(node.address).call("start_consumer", "name", False)
+    second_node.take_consumer_stream()
+    added_node = stack.enter_context(closing(FakeNode(2)))
+    for member in (added_node, second_node):
+        member.set_members(node.address, second_node.address, added_node.address)
+    added_node.take_consumer_stream()
+
+
+def test_silent_connection_is_replaced(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:
+    sdk = connect(proxy.address)
+    sdk.call("start_consumer", "name", False)
+    node.take_consumer_stream()
+    proxy.freeze_connections()
+    assert sdk.call("get", "key") == "value"
+    node.take_consumer_stream()
+
+
+def test_blocked_socket_does_not_suspend_the_timeout(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:
+    sdk = connect(proxy.address)
+    # This opens the flow control window, so that the next write reaches the socket.
+    sdk.call("put_large_values", 7)
+    proxy.freeze_connections()
+    sdk.call("set_timeout", 1)
+    with pytest.raises(DriverError, match=r"^(UnknownOutcome|Retryable)"):
+        sdk.call("put_large_values", 7)
+    sdk.call("set_timeout", TIMEOUT_S)
+    assert sdk.call("get", "key") == "value"
+
+
+def test_slow_transfer_is_not_abandoned(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:
+    sdk = connect(proxy.address)
+    proxy.bytes_per_second = 250_000
+    node.value = b"x" * 1_000_000
+    assert len(sdk.call("get", "key")) == len(node.value)

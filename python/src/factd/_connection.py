@@ -1,0 +1,109 @@
+"""One connection to an address, and the identity of the cluster behind all connections."""
+
+import threading
+import time
+from contextlib import suppress
+
+import grpc
+
+from factd._limits import MAX_MESSAGE_BYTES
+from factd.errors import FactdError, convert_rpc_error, create_unavailable
+
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
+    ("grpc.enable_retries", 0),
+    # Otherwise a new channel would share the TCP connection of the channel that it replaces.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+_EPOCH_HEADER = "factd-recovery-epoch"
+
+
+class Connection:
+    """A channel that closes when its last reference is released. The creator has the first. Thread-safe."""
+
+    def __init__(self, address: str, ca_certificates: bytes | None) -> None:
+        self.address = address
+        self.creation_time = time.monotonic()
+        self.closed = threading.Event()
+        if ca_certificates is None:
+            self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        else:
+            credentials = grpc.ssl_channel_credentials(ca_certificates)
+            self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self._lock = threading.RLock()
+        self._reference_count = 1
+
+    def add_reference(self) -> None:
+        with self._lock:
+            self._reference_count += 1
+
+    def release_reference(self) -> None:
+        with self._lock:
+            self._reference_count -= 1
+            if self._reference_count == 0:
+                self.start_closing()
+
+    def start_closing(self) -> None:
+        """gRPC ends no call while a write to its socket is blocked, so closing a channel can take for ever."""
+
+        def close_channel() -> None:
+            self.channel.close()
+            self.closed.set()
+
+        # No thread can start while the interpreter exits.
+        with suppress(RuntimeError):
+            threading.Thread(target=close_channel, name="factd-close", daemon=True).start()
+
+
+class ClusterIdentity:
+    """Binds a client to the first cluster that answers, and to the newest recovery epoch that it has seen."""
+
+    def __init__(self) -> None:
+        self.cluster_uid = 0
+        self._recovery_epoch = 0
+        self._lock = threading.Lock()
+
+    def check_cluster_uid(self, address: str, cluster_uid: int) -> None:
+        with self._lock:
+            self.cluster_uid = self.cluster_uid or cluster_uid
+        if cluster_uid != self.cluster_uid:
+            raise create_unavailable(
+                f"{address}: the node has cluster uid {cluster_uid}, and the client was connected to another cluster"
+            )
+
+    def check_response(self, address: str, call: grpc.Call) -> None:
+        """Raise RetryableError if the response that `call` has just received is from an older epoch."""
+        epoch = _read_epoch(call.initial_metadata()) or 0
+        with self._lock:
+            self._recovery_epoch = max(self._recovery_epoch, epoch)
+        if error := self._find_epoch_error(address, epoch):
+            raise error
+
+    def convert_error(self, address: str, rpc_error: grpc.RpcError, *, is_unary: bool) -> FactdError:
+        error = convert_rpc_error(address, rpc_error)
+        code = rpc_error.code()
+        if (epoch := _read_epoch(rpc_error.trailing_metadata())) is not None:
+            # A starting node's own reason says more than its epoch.
+            return error if code == grpc.StatusCode.UNAVAILABLE else self._find_epoch_error(address, epoch) or error
+        # The status comes from gRPC or a proxy. gRPC reports RESOURCE_EXHAUSTED for calls that were applied too,
+        # and a proxy without a backend may answer HTTP 404, which is UNIMPLEMENTED.
+        if (is_unary and code == grpc.StatusCode.RESOURCE_EXHAUSTED) or (
+            self.cluster_uid and code == grpc.StatusCode.UNIMPLEMENTED
+        ):
+            return create_unavailable(str(error))
+        return error
+
+    def _find_epoch_error(self, address: str, epoch: int) -> FactdError | None:
+        if epoch >= self._recovery_epoch:
+            return None
+        return create_unavailable(
+            f"{address}: the node has recovery epoch {epoch}, and the client has seen {self._recovery_epoch}:"
+            " the node is catching up, or a recovery or restore has dropped it"
+        )
+
+
+def _read_epoch(metadata: tuple[tuple[str, str], ...] | None) -> int | None:
+    return next((int(value) for key, value in metadata or () if key == _EPOCH_HEADER), None)
