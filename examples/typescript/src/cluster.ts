@@ -19,7 +19,7 @@ const PERMANENT_CODES = [
   grpc.status.PERMISSION_DENIED,
 ];
 
-const api = grpc.loadPackageDefinition(
+export const api = grpc.loadPackageDefinition(
   loadSync("factd/v1/factd.proto", {
     includeDirs: [join(__dirname, "../../../protocol/src/main/proto")],
     longs: String,
