@@ -14,6 +14,7 @@
  *   MANY_EMPTY   any number of disks may be empty at once, and none is old
  *   FORCE        node 0 has been forced to be the only voter; the dropped nodes 1 and 2 start again
  *   FOUNDING     the group is new; a node that has run since then opens it without a query
+ *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -205,6 +206,11 @@ inline query_positions() {
 #ifndef NO_LONE_VOTER_WAIT
      && ALL_VOTERS(best) != BIT(node)
 #endif
+#if defined(DEMOTED) && !defined(NO_DEMOTED_VOTER_WAIT)
+     /* The wait only removes behaviours, so the other scenarios pass with it if they do without. */
+     && (HAS(knows_epoch, node) || (responders & ALL_VOTERS(best) & ~querying) != 0 ||
+         (FOUNDERS & ~responders) == 0)
+#endif
 #ifndef NO_EMPTY_MAJORITY_WAIT
      && !IS_MAJORITY(empty_nodes, voters[best])
      && (outgoing[best] == 0 || !IS_MAJORITY(empty_nodes, outgoing[best]))
@@ -243,6 +249,12 @@ active proctype run_group() {
   d_step {
     voters[0] = FOUNDERS; voters[1] = FOUNDERS; entry_term[1] = 1; prefix[0] = 1; prefix[1] = 3;
     FOR_EACH_NODE { term[other] = 1; last_entry[other] = 1 }
+#ifdef DEMOTED
+    node = 1;
+    append_entry(FOUNDERS & ~BIT(0), 0);
+    last_entry[2] = newest_entry;
+    node = 0;
+#endif
 #ifdef FORCE
     force_members();
 #endif

@@ -13,6 +13,7 @@ import dev.factd.server.backup.BackupDirectory;
 import dev.factd.server.backup.BackupSummary;
 import dev.factd.server.backup.Restorer;
 import dev.factd.server.config.NodeInfoConverter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,8 +50,8 @@ public final class BackupCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       BackupDirectory backup = openBackup(directory);
-      try (FactdClient client = connection.connect()) {
-        backup.createEmpty();
+      try (FactdClient client = connection.connect();
+          Closeable _ = backup.createEmpty()) {
         BackupSummary summary;
         try {
           summary = createBackup(client, backup);

@@ -2,33 +2,24 @@ package dev.factd.cli.backup;
 
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdException;
-import dev.factd.client.internal.ChannelFactory;
 import dev.factd.client.internal.Statuses;
 import dev.factd.protocol.BackupGrpc;
 import dev.factd.protocol.CaptureChunk;
 import dev.factd.protocol.CaptureRequest;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetTopologyRequest;
-import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.server.backup.BackupDirectory;
-import io.grpc.ManagedChannel;
-import io.grpc.Status;
+import io.grpc.Channel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -39,15 +30,11 @@ final class CaptureDownload implements AutoCloseable {
   /** After this silence, a node must answer another call within the same time. */
   private static final long SILENCE_SECONDS = 10;
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("backup-io", true), NioIoHandler.newFactory());
-  private final Map<String, ManagedChannel> channelsByAddress = new HashMap<>();
-  private final ChannelFactory channelFactory;
+  private final NodeChannels channels;
   private final Topology topology;
 
   CaptureDownload(ClientOptions options, Topology topology) {
-    this.channelFactory = new ChannelFactory(options.caFile(), options.token(), loops.next());
+    this.channels = new NodeChannels(options, topology);
     this.topology = topology;
   }
 
@@ -56,10 +43,11 @@ final class CaptureDownload implements AutoCloseable {
    * call throws a {@link dev.factd.client.FactdException}.
    */
   void downloadAll(BackupDirectory backup) throws IOException, InterruptedException {
+    // An address that does not answer would otherwise separate the captures.
+    topology.getShardsList().forEach(info -> channels.getChannel(getSourceId(info)));
     List<Capture> shards = new ArrayList<>();
     for (int shard = 0; shard < topology.getShardsCount(); shard++) {
-      ShardInfo info = topology.getShards(shard);
-      int nodeId = info.hasLeader() ? info.getLeader() : info.getReplicas(0);
+      int nodeId = getSourceId(topology.getShards(shard));
       shards.add(new Capture(nodeId, CaptureRequest.newBuilder().setShard(shard).build()));
     }
     for (Capture shard : shards) {
@@ -74,35 +62,29 @@ final class CaptureDownload implements AutoCloseable {
     root.download(backup.resolveRootFile());
   }
 
+  private static int getSourceId(ShardInfo shard) {
+    return shard.hasLeader() ? shard.getLeader() : shard.getReplicas(0);
+  }
+
   @Override
   public void close() {
-    channelsByAddress.values().forEach(ManagedChannel::shutdownNow);
-    var _ = loops.shutdownGracefully();
+    channels.close();
   }
 
   private final class Capture {
-    private final String address;
-    private final ManagedChannel channel;
+    private final String name;
+    private final Channel channel;
     private final BlockingClientCall<?, CaptureChunk> call;
 
     Capture(int nodeId, CaptureRequest request) {
-      address =
-          topology.getNodesList().stream()
-              .filter(node -> node.getId() == nodeId)
-              .map(NodeInfo::getClientAddress)
-              .findAny()
-              .orElseThrow(
-                  () ->
-                      FactdException.fromStatus(
-                          Status.UNAVAILABLE.withDescription(
-                              "node " + nodeId + " is not a member")));
-      channel = channelsByAddress.computeIfAbsent(address, channelFactory::createChannel);
+      name = "node " + nodeId;
+      channel = channels.getChannel(nodeId);
       call = BackupGrpc.newBlockingV2Stub(channel).capture(request);
     }
 
     void waitUntilCaptured() throws IOException, InterruptedException {
       int formatVersion = Objects.requireNonNull(readChunk()).getFormatVersion();
-      BackupDirectory.checkFormatVersion("the node at " + address, formatVersion);
+      BackupDirectory.checkFormatVersion(name, formatVersion);
     }
 
     void download(Path file) throws IOException, InterruptedException {
@@ -127,7 +109,7 @@ final class CaptureDownload implements AutoCloseable {
           }
         }
       } catch (StatusException e) {
-        throw FactdException.fromStatus(Statuses.addContext(address, e.getStatus()));
+        throw FactdException.fromStatus(Statuses.addContext(name, e.getStatus()));
       }
     }
   }

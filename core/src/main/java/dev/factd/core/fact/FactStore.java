@@ -173,6 +173,11 @@ public final class FactStore {
     facts.remove(hash);
   }
 
+  void clearFacts() {
+    facts.collectAll().forEach(this::deleteFact);
+    dictionary = Dictionary.EMPTY;
+  }
+
   private void releaseSegments(long hash) {
     FactRecord previous = segments.hasReferences() ? getCopy(hash) : null;
     if (previous != null) {

@@ -32,6 +32,7 @@ public final class ShardEntry {
 
   private static final int SET_SPLIT_STATE = 30;
   private static final int REPLACE_SUBSCRIPTIONS = 31;
+  private static final int CLEAR_FACTS = 32;
 
   private final ByteWriter writer = new ByteWriter();
 
@@ -104,6 +105,11 @@ public final class ShardEntry {
     writer.writeVarint(REPLACE_SUBSCRIPTIONS).writeBytes(source.encodeSubscriptions());
   }
 
+  /** Deletes all facts and words. Segments have no words, and their ids are never reused. */
+  void clearFacts() {
+    writer.writeVarint(CLEAR_FACTS);
+  }
+
   /** Appends what {@link #takeBytes} returned for another instance that had no {@link #begin}. */
   public void addOperations(byte[] operations) {
     writer.writeRaw(operations, 0, operations.length);
@@ -150,6 +156,7 @@ public final class ShardEntry {
         case SWEEP -> store.recordSweep(reader.readVarint());
         case SET_SPLIT_STATE -> outbox.setSplitState(SplitState.decode(reader.readBytes()));
         case REPLACE_SUBSCRIPTIONS -> outbox.replaceSubscriptions(reader.readBytes());
+        case CLEAR_FACTS -> store.clearFacts();
         default -> throw new IllegalStateException("unknown shard log operation " + operation);
       }
     }

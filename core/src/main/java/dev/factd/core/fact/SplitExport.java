@@ -42,7 +42,7 @@ public final class SplitExport {
         .setNewShard(child)
         .setMinVersion(raftTerm)
         .setPosition(store.getOutbox().getLastVersion())
-        .setWordCount(store.getDictionary().getSize())
+        .setWordCount(Dictionary.EMPTY.getSize())
         .build();
   }
 
@@ -52,11 +52,19 @@ public final class SplitExport {
   }
 
   private SplitPart buildPart(long term, SplitCursor cursor) {
+    long frozenVersion = store.getSplitState().lastVersion();
+    if (cursor.getPhase() == SplitCursor.Phase.PHASE_SUBSCRIPTIONS) {
+      // An earlier attempt may have copied words and facts that a recovery has since lost.
+      operations.clearFacts();
+    } else if (cursor.getFrozenVersion() != frozenVersion) {
+      return SplitPart.newBuilder().setIsCursorObsolete(true).build();
+    }
     Dictionary dictionary = store.getDictionary();
     for (int id = cursor.getWordCount(); id < dictionary.getSize(); id++) {
       operations.addWord(dictionary.getWord(id));
     }
-    SplitCursor.Builder next = cursor.toBuilder().setWordCount(dictionary.getSize());
+    SplitCursor.Builder next =
+        cursor.toBuilder().setWordCount(dictionary.getSize()).setFrozenVersion(frozenVersion);
     SplitPart.Builder part = SplitPart.newBuilder();
     long position = cursor.getPosition();
     switch (cursor.getPhase()) {

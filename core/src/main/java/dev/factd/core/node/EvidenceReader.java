@@ -1,10 +1,12 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
@@ -18,6 +20,11 @@ final class EvidenceReader {
   private EvidenceReader() {}
 
   static GetResponse getRecords(EvidenceTable table, GetRequest request) {
+    if (table.getRevision() == 0) {
+      // As the base_revision of a define, 0 would not order its retries against deletes.
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE, "the root group has not committed its first entry yet");
+    }
     GetResponse.Builder response = GetResponse.newBuilder().setRevision(table.getRevision());
     long byteCount = 0;
     for (String key : request.getKeysList()) {

@@ -3,7 +3,6 @@ package dev.factd.core.node;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
-import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Change;
@@ -46,8 +45,7 @@ final class FunctionVersionGuard {
             .distinct()
             .sorted()
             .toList();
-    RootRecord row =
-        member.getEvidence().getRecord(KeyHash.of(KeyHash.FUNCTION, target.getFunction()));
+    RootRecord row = member.getEvidence().findFunctionRecord(target.getFunction());
     // An earlier attempt of this write may have been applied before the worker left.
     boolean isSet = row != null && EvidenceTable.getFunctionVersion(row) == target.getVersion();
     if (!isSet && !versions.contains(target.getVersion())) {

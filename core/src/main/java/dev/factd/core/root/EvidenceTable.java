@@ -98,6 +98,12 @@ public final class EvidenceTable {
     return FunctionHistory.getVersionAt(record, Long.MAX_VALUE);
   }
 
+  /** Returns the row of a function, unless it belongs to another name with the same hash. */
+  public @Nullable RootRecord findFunctionRecord(String name) {
+    RootRecord record = getRecord(KeyHash.of(KeyHash.FUNCTION, name));
+    return record != null && record.key().toStringUtf8().equals(name) ? record : null;
+  }
+
   /** Pages through the hashes of one kind; see {@link dev.factd.core.table.LongTable}. */
   public long collectPage(int kind, long cursor, int count, LongList output) {
     return rows.records[kind].collectPage(cursor, count, output);

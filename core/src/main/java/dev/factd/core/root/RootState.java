@@ -124,7 +124,7 @@ final class RootState {
         long hash = hashes[index];
         // An invalidation replaces nothing, so it commutes with an earlier write that it overtakes.
         if (!request.getChanges(index).hasInvalidateFact()
-            && !history.claimKey(id, hash, revision)) {
+            && !history.claimKey(id, hash, revision, isBeforeFormatThree)) {
           overwrittenIndexes.set(writeIndex);
           continue;
         }

@@ -26,9 +26,14 @@ final class WriteHistory {
   // With this flag, the write was stored, and the bits from FAILED_INDEX_SHIFT on hold its version.
   private static final int KEPT_VERSION_FLAG = 1 << 6;
 
+  // In a snapshot, this bit of the count says that KeyClaims follow the ring.
+  private static final int CLAIMS_FLAG = Integer.MIN_VALUE;
+
+  private KeyClaims claims = new KeyClaims();
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
 
-  // A ring of triples: identity, revision, and a result or a client's sequence number.
+  // A ring of triples: identity, revision, and a result. Entries before format 3 also store claims
+  // here, with a client's sequence number in place of the result.
   private long[] ring = new long[3 * 16];
   private long addedCount;
   private long evictedThrough;
@@ -87,7 +92,7 @@ final class WriteHistory {
 
   /** Whether an earlier attempt of this write may have left the history. */
   boolean isExpired(WriteId id) {
-    return id.getBaseRevision() < evictedThrough;
+    return id.getBaseRevision() < evictedThrough || claims.isExpired(id);
   }
 
   void addResult(WriteId id, WriteResponse response) {
@@ -115,17 +120,24 @@ final class WriteHistory {
 
   /** Whether a later write of the same client has changed the key. */
   boolean isOvertaken(WriteId id, long keyHash) {
-    int offset = offsets.get(combine(~id.getClientId(), keyHash));
-    return offset >= 0 && ring[offset + 2] > id.getSequence();
+    long identity = combine(~id.getClientId(), keyHash);
+    int offset = offsets.get(identity);
+    return (offset >= 0 && ring[offset + 2] > id.getSequence())
+        || claims.hasLaterClaim(identity, id.getSequence());
   }
 
   /** Returns false if the write {@link #isOvertaken}. */
-  boolean claimKey(WriteId id, long keyHash, long revision) {
+  boolean claimKey(WriteId id, long keyHash, long revision, boolean isBeforeFormatThree) {
     if (isOvertaken(id, keyHash)) {
       return false;
     }
     if (id.getOverlapsEarlierWrite()) {
-      add(combine(~id.getClientId(), keyHash), revision, id.getSequence());
+      long identity = combine(~id.getClientId(), keyHash);
+      if (isBeforeFormatThree) {
+        add(identity, revision, id.getSequence());
+      } else {
+        claims.addClaim(identity, id.getClientId(), id.getSequence(), revision);
+      }
     }
     return true;
   }
@@ -151,6 +163,7 @@ final class WriteHistory {
   /** Returns a copy that supports only {@link #writeTo}. */
   WriteHistory copyForSnapshot() {
     WriteHistory copy = new WriteHistory();
+    copy.claims = claims.copyForSnapshot();
     copy.ring = ring.clone();
     copy.addedCount = addedCount;
     copy.evictedThrough = evictedThrough;
@@ -160,19 +173,26 @@ final class WriteHistory {
   void writeTo(DataOutputStream output) throws IOException {
     int count = (int) Math.min(addedCount, CAPACITY);
     output.writeLong(evictedThrough);
-    output.writeInt(count);
+    output.writeInt(claims.isEmpty() ? count : count | CLAIMS_FLAG);
     for (long index = addedCount - count; index < addedCount; index++) {
       for (int field = 0; field < 3; field++) {
         output.writeLong(ring[3 * (int) (index % CAPACITY) + field]);
       }
+    }
+    if (!claims.isEmpty()) {
+      claims.writeTo(output);
     }
   }
 
   static WriteHistory readFrom(DataInputStream input) throws IOException {
     WriteHistory history = new WriteHistory();
     history.evictedThrough = input.readLong();
-    for (int count = input.readInt(); count > 0; count--) {
+    int header = input.readInt();
+    for (int count = header & ~CLAIMS_FLAG; count > 0; count--) {
       history.add(input.readLong(), input.readLong(), input.readLong());
+    }
+    if ((header & CLAIMS_FLAG) != 0) {
+      history.claims = KeyClaims.readFrom(input);
     }
     return history;
   }

@@ -31,6 +31,11 @@ final class ShardImporter {
   }
 
   void start() {
+    // The first cursor follows the last notice, so every appended part must have applied.
+    if (ordinal > store.getLastOrdinal(raftTerm)) {
+      loop.schedule(RETRY_NANOS, this::start);
+      return;
+    }
     requestPart(SplitExport.createFirstCursor(replica.shard, store, raftTerm));
   }
 
@@ -55,6 +60,10 @@ final class ShardImporter {
   }
 
   private void appendPart(SplitPart part) {
+    if (part.getIsCursorObsolete()) {
+      start();
+      return;
+    }
     ShardEntry entry = new ShardEntry();
     entry.begin(raftTerm, ++ordinal);
     entry.addOperations(part.getOperations().toByteArray());

@@ -9,7 +9,10 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.StoppedLoop;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.SplitCursor;
 import dev.factd.core.wire.SplitPart;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
@@ -39,6 +42,50 @@ class SplitExportTest {
         .isNotEmpty()
         .isEqualTo(movedNotices);
     assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+  }
+
+  @Test
+  void importFromARecoveredParentKeepsNoWordOrFactOfTheLostFreeze() {
+    FactStore child = createChildAfterEpoch();
+    FactStore lostParent = createFrozenParent("lost/", 0);
+    SplitCursor cursor = SplitExport.createFirstCursor(1, child, EPOCH);
+    while (cursor.getPhase() != SplitCursor.Phase.PHASE_COMPLETION) {
+      cursor = importPart(lostParent, child, cursor).getNext();
+    }
+    assertThat(listKeys(child)).isNotEmpty();
+    FactStore parent = createFrozenParent("kept/", EPOCH);
+
+    assertThat(SplitExport.createPart(parent, 2, cursor).getIsCursorObsolete()).isTrue();
+    importParts(parent, child);
+
+    assertThat(listKeys(child))
+        .containsExactlyInAnyOrderElementsOf(
+            listKeys(parent).stream().filter(key -> MAP.getShard(key) == 1).toList());
+  }
+
+  private static List<String> listKeys(FactStore store) {
+    return store
+        .getTable()
+        .collectAll()
+        .longStream()
+        .mapToObj(hash -> store.getCopy(hash).getKeyText())
+        .toList();
+  }
+
+  private static FactStore createFrozenParent(String keyPrefix, long lastVersion) {
+    FactStore parent = new FactStore(new EvidenceTable(), new TestNoticeLog());
+    ShardEntry entry = new ShardEntry();
+    entry.begin(1, 1);
+    RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, entry::addWord);
+    for (int index = 0; index < 200; index++) {
+      String key = keyPrefix + index;
+      long hash = KeyHash.of(KeyHash.FACT, key);
+      Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
+      entry.putFact(hash, encoder.create(hash, definition, 0));
+    }
+    entry.setSplitState(SplitState.NONE.freezeChild(0, MAP, lastVersion));
+    ShardEntry.apply(entry.takeBytes(), 1, parent);
+    return parent;
   }
 
   private static FactStore createFrozenParent(NoticeBatch notices) {
@@ -73,12 +120,17 @@ class SplitExportTest {
   private static void importParts(FactStore parent, FactStore child) {
     SplitPart part =
         SplitPart.newBuilder().setNext(SplitExport.createFirstCursor(1, child, EPOCH)).build();
-    for (long ordinal = 1; part.hasNext(); ordinal++) {
-      part = SplitExport.createPart(parent, 2, part.getNext());
-      ShardEntry entry = new ShardEntry();
-      entry.begin(EPOCH, ordinal);
-      entry.addOperations(part.getOperations().toByteArray());
-      ShardEntry.apply(entry.takeBytes(), EPOCH, child);
+    while (part.hasNext()) {
+      part = importPart(parent, child, part.getNext());
     }
+  }
+
+  private static SplitPart importPart(FactStore parent, FactStore child, SplitCursor cursor) {
+    SplitPart part = SplitExport.createPart(parent, 2, cursor);
+    ShardEntry entry = new ShardEntry();
+    entry.begin(EPOCH, child.getLastOrdinal(EPOCH) + 1);
+    entry.addOperations(part.getOperations().toByteArray());
+    ShardEntry.apply(entry.takeBytes(), EPOCH, child);
+    return part;
   }
 }

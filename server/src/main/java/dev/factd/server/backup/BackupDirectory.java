@@ -11,10 +11,12 @@ import dev.factd.raft.storage.DurableFiles;
 import dev.factd.server.runtime.DataDirectory;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,6 +28,7 @@ import java.util.TreeMap;
 /** The files of one backup. docs/backup.md describes them. One thread uses an instance. */
 public final class BackupDirectory {
   private static final int BUFFER_BYTES = 128 << 10;
+  private static final String MARKER_FILE = "in-progress";
 
   /** The captures do not fit together. New captures will probably do so. */
   public static final class CaptureConflictException extends IOException {
@@ -83,10 +86,29 @@ public final class BackupDirectory {
     }
   }
 
-  /** Creates the directory, or checks that it is empty. */
-  public void createEmpty() throws IOException {
-    DataDirectory.checkIsEmpty(path);
-    DataDirectory.createPrivateDirectory(path);
+  /**
+   * Creates the directory, or checks that it is empty, and excludes every other backup from it
+   * until the result is closed.
+   */
+  public Closeable createEmpty() throws IOException {
+    Path marker = path.resolve(MARKER_FILE);
+    try {
+      if (!Files.exists(marker)) {
+        DataDirectory.checkIsEmpty(path);
+        DataDirectory.createPrivateDirectory(path);
+      }
+      Files.createFile(marker);
+    } catch (FileAlreadyExistsException e) {
+      throw new IOException(
+          "another backup is writing %s, or was interrupted; use another directory".formatted(path),
+          e);
+    }
+    // Another backup may have started and completed since the check.
+    if (Files.exists(resolveRootFile())) {
+      Files.delete(marker);
+      throw new IOException(path + " exists and is not an empty directory");
+    }
+    return () -> Files.delete(marker);
   }
 
   /** Deletes the captures of a backup that has failed. */

@@ -16,6 +16,8 @@ import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.WriteRequest;
@@ -119,6 +121,41 @@ class HashCollisionTest {
 
     assertThat(context.explainFact("quote").getRepairState())
         .isEqualTo(RepairState.REPAIR_STATE_NO_WORKER);
+  }
+
+  @Test
+  void secondFunctionDoesNotGetTheVersionOfTheFirst() {
+    FunctionVersion.Builder version =
+        FunctionVersion.newBuilder().setFunction(FIRST_KEY).setVersion(2);
+    sendWrite(
+        WriteRequest.newBuilder().addChanges(Change.newBuilder().setSetFunctionVersion(version)));
+    context.functionVersions.put(SECOND_KEY, 1);
+    context.defineFact("quote", new Program(SECOND_KEY, List.of(), 10, 1));
+    context.startWorker();
+
+    context.runFor(1_000);
+
+    assertThat(context.lookupFact(0, "quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_VALID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void readerOfUndefinedSecondFactDoesNotShareTheFailureOfTheFirst(int shardCount) {
+    TestCluster sharded = new TestCluster(1, shardCount);
+    // A fact that reads itself fails as a cycle.
+    sharded.defineFact(FIRST_KEY, Key.ofFact(FIRST_KEY));
+    String firstReader = sharded.findKey("first", 0);
+    String secondReader = sharded.findKey("second", 0);
+    sharded.defineFact(firstReader, Key.ofFact(FIRST_KEY));
+    sharded.defineFact(secondReader, Key.ofFact(SECOND_KEY));
+    sharded.startWorker();
+
+    sharded.runFor(5_000);
+
+    assertThat(sharded.explainFact(firstReader).getStatus())
+        .isEqualTo(FactStatus.FACT_STATUS_FAILED);
+    assertThat(sharded.explainFact(secondReader).getRepairState())
+        .isEqualTo(RepairState.REPAIR_STATE_INPUT_UNDEFINED);
   }
 
   @Test

@@ -115,6 +115,16 @@ class BackupFilesTest {
   }
 
   @Test
+  void secondBackupIsRefusedWhileTheFirstHasTheDirectory() throws IOException {
+    Path target = directory.resolve("shared");
+    try (var _ = new BackupDirectory(target).createEmpty()) {
+      assertThatThrownBy(() -> new BackupDirectory(target).createEmpty())
+          .hasMessageContaining("another backup is writing");
+    }
+    assertThat(target).isEmptyDirectory();
+  }
+
+  @Test
   void intactBackupIsVerified() {
     assertThat(runFactd("backup", "verify", backup.toString()).assertStatus(0).output())
         .contains("1 evidence records, 3 facts in 2 shards (0 dangling)");

@@ -43,7 +43,7 @@ public final class FunctionState {
   void refresh(EvidenceTable evidence) {
     // Read first, so that a change in between makes the next result stale.
     revision = evidence.getVersion(hash);
-    version = EvidenceTable.getFunctionVersion(evidence.getRecord(hash));
+    version = EvidenceTable.getFunctionVersion(evidence.findFunctionRecord(name));
     List<Offer> current = offers.stream().filter(Offer::isCurrent).toList();
     workerCount = current.size();
     workerGroupId =
