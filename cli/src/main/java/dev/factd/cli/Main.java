@@ -9,6 +9,7 @@ import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
 import dev.factd.cli.cluster.NodeCommand;
 import dev.factd.cli.cluster.SplitCommand;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.demo.DemoCommand;
@@ -81,9 +82,12 @@ public final class Main extends RootCommand {
   public static int runCommand(PrintWriter output, PrintWriter error, String... arguments) {
     // The JVM silently replaces bytes that the locale cannot decode.
     if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
-      error.println(
-          "factd: an argument is not valid text in the locale's character set. Set LC_ALL to a"
-              + " UTF-8 locale, or use 'put --value-file' for binary values.");
+      ErrorReporter.printFailure(
+          error,
+          CommandException.createInvalidInput(
+              "an argument is not valid text in the locale's character set. Set LC_ALL to a"
+                  + " UTF-8 locale, or use 'put --value-file' for binary values."),
+          ErrorReporter.hasJsonOption(arguments));
       return ExitStatus.INVALID_INPUT;
     }
     ErrorReporter reporter = new ErrorReporter();

@@ -2,6 +2,7 @@ package dev.factd.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.factd.cli.common.ExitStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +13,7 @@ import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   private final StringWriter output = new StringWriter();
@@ -40,6 +42,21 @@ class MainTest {
   void invalidInputNamesItsCause(String command, String expectedMessage) {
     assertThat(runCommand(command)).isEqualTo(ExitStatus.INVALID_INPUT);
     assertThat(error.toString()).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lookup --json --wait 5 a", "put --json a -5%", "get --json \uFFFD"})
+  void invalidArgumentGivesAJsonError(String command) throws IOException {
+    assertThat(runCommand(command)).isEqualTo(ExitStatus.INVALID_INPUT);
+    assertThat(error.toString()).hasLineCount(1);
+    assertThat(new JsonMapper().readTree(error.toString()).get("exit_status").asInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --json"})
+  void errorHasNoControlCharacter(String option) {
+    runCommand("lookup a --wait \u009B\033[2J" + option);
+    assertThat(error.toString()).contains("[2J").doesNotContain("\u009B", "\033");
   }
 
   @Test

@@ -5,12 +5,15 @@ import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
 import dev.factd.client.NodeReport;
+import dev.factd.client.RetryableException;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.server.config.NodeInfoConverter;
 import dev.factd.server.http.ProtoJson;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,11 +91,16 @@ public final class NodeCommand {
     @Override
     protected final int execute(FactdClient client) throws InterruptedException {
       Topology accepted = requestChange(client);
-      Topology topology =
-          isWaitSkipped
-              ? accepted
-              : waitUntilBalanced(client, accepted, new Poller(null, this::printDiagnostic));
-      printNodes(client, topology);
+      try {
+        Poller poller = new Poller(null, this::printDiagnostic);
+        printNodes(client, isWaitSkipped ? accepted : waitUntilBalanced(client, accepted, poller));
+      } catch (FactdException e) {
+        throw new CommandException(
+            ExitStatus.FAILURE,
+            "The change was accepted, but its progress is unknown: "
+                + e.getMessage()
+                + "\n'factd node wait' follows it.");
+      }
       return ExitStatus.OK;
     }
   }
@@ -157,17 +166,32 @@ public final class NodeCommand {
     private final long startNanos = System.nanoTime();
 
     @Override
+    protected FactdClient connectClient() throws IOException, InterruptedException {
+      while (true) {
+        try {
+          return super.connectClient();
+        } catch (RetryableException e) {
+          if (getExplicitTimeout() != null) {
+            throw e;
+          }
+          Thread.sleep(POLL_INTERVAL);
+        }
+      }
+    }
+
+    @Override
     protected int execute(FactdClient client) throws InterruptedException {
       Duration timeout = getExplicitTimeout();
       Poller poller =
           new Poller(
               timeout == null ? null : startNanos + timeout.toNanos(), this::printDiagnostic);
-      for (List<Integer> unreadyIds = listUnreadyNodes(client);
+      for (List<Integer> unreadyIds = poller.callUntilAnswered(() -> listUnreadyNodes(client));
           !unreadyIds.isEmpty();
-          unreadyIds = listUnreadyNodes(client)) {
+          unreadyIds = poller.callUntilAnswered(() -> listUnreadyNodes(client))) {
         poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
       }
-      Topology balanced = waitUntilBalanced(client, client.getTopology(), poller);
+      Topology balanced =
+          waitUntilBalanced(client, poller.callUntilAnswered(client::getTopology), poller);
       printNodes(client, balanced);
       return ExitStatus.OK;
     }
@@ -182,6 +206,17 @@ public final class NodeCommand {
     Poller(@Nullable Long deadlineNanos, Consumer<String> progressSink) {
       this.deadlineNanos = deadlineNanos;
       this.progressSink = progressSink;
+    }
+
+    /** A wait outlasts an outage of the whole cluster. */
+    <T> T callUntilAnswered(Supplier<T> call) throws InterruptedException {
+      while (true) {
+        try {
+          return call.get();
+        } catch (RetryableException e) {
+          awaitNextPoll("Waiting for a node to answer");
+        }
+      }
     }
 
     void awaitNextPoll(String progress) throws InterruptedException {
@@ -200,11 +235,12 @@ public final class NodeCommand {
   private static Topology waitUntilBalanced(FactdClient client, Topology accepted, Poller poller)
       throws InterruptedException {
     while (true) {
-      Topology topology = client.getTopology();
+      Topology topology = poller.callUntilAnswered(client::getTopology);
       if (topology.getRevision() >= accepted.getRevision() && !topology.getIsRebalancing()) {
         return topology;
       }
-      poller.awaitNextPoll(describeProgress(topology, listUnreadyNodes(client)));
+      poller.awaitNextPoll(
+          describeProgress(topology, poller.callUntilAnswered(() -> listUnreadyNodes(client))));
     }
   }
 

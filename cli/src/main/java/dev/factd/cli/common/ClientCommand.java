@@ -1,6 +1,7 @@
 package dev.factd.cli.common;
 
 import dev.factd.client.FactdClient;
+import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -14,9 +15,13 @@ public abstract class ClientCommand extends OutputCommand {
 
   @Override
   public final Integer call() throws Exception {
-    try (FactdClient client = connection.connect()) {
+    try (FactdClient client = connectClient()) {
       return execute(client);
     }
+  }
+
+  protected FactdClient connectClient() throws IOException, InterruptedException {
+    return connection.connect();
   }
 
   /** Returns the value of --timeout, or null if the user gave none. */

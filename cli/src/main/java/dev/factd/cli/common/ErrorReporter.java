@@ -1,5 +1,6 @@
 package dev.factd.cli.common;
 
+import com.google.common.collect.ImmutableMap;
 import dev.factd.client.FactdException;
 import dev.factd.server.http.ProtoJson;
 import java.io.IOException;
@@ -8,11 +9,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -26,35 +28,56 @@ public final class ErrorReporter
   public int handleParseException(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
     PrintWriter error = command.getErr();
-    error.println("factd: " + exception.getMessage());
-    UnmatchedArgumentException.printSuggestions(exception, error);
-    error.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    boolean isJson = hasJsonOption(arguments);
+    printFailure(
+        error, CommandException.createInvalidInput(String.valueOf(exception.getMessage())), isJson);
+    if (!isJson) {
+      UnmatchedArgumentException.printSuggestions(exception, error);
+      error.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
     return ExitStatus.INVALID_INPUT;
   }
 
+  /** Rethrows an unexpected exception, so that picocli prints its stack trace. */
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult parseResult) throws Exception {
-    CommandException failure = classifyFailure(exception);
-    if (command.getParseResult().hasMatchedOption("--json")) {
-      Map<String, Object> object = new LinkedHashMap<>();
-      object.put("error", failure.getMessage());
-      object.put("exit_status", failure.getExitStatus());
-      command.getErr().println(ProtoJson.format(object));
-    } else {
-      command.getErr().println("factd: " + failure.getMessage());
+    CommandException failure = findFailure(exception);
+    if (failure == null) {
+      throw exception;
     }
+    printFailure(command.getErr(), failure, command.getParseResult().hasMatchedOption("--json"));
     return failure.getExitStatus();
   }
 
-  /** Rethrows an unexpected exception, so that picocli prints its stack trace. */
-  private static CommandException classifyFailure(Exception exception) throws Exception {
+  /** For arguments that could not be parsed. */
+  public static boolean hasJsonOption(String[] arguments) {
+    return Arrays.stream(arguments)
+        .takeWhile(argument -> !argument.equals("--"))
+        .anyMatch("--json"::equals);
+  }
+
+  public static void printFailure(PrintWriter error, CommandException failure, boolean isJson) {
+    String message = String.valueOf(failure.getMessage());
+    if (isJson) {
+      error.println(
+          ProtoJson.format(
+              ImmutableMap.of("error", message, "exit_status", failure.getExitStatus())));
+    } else {
+      // A server's message may quote a user's text.
+      error.println(
+          "factd: " + message.lines().map(Text::escapeControls).collect(Collectors.joining("\n")));
+    }
+  }
+
+  /** Returns the message and the exit status for an exception, or null if it is unexpected. */
+  public static @Nullable CommandException findFailure(Exception exception) {
     boolean isWrapper =
         exception instanceof ExecutionException
             || exception instanceof CompletionException
             || exception instanceof UncheckedIOException;
     if (isWrapper && exception.getCause() instanceof Exception cause) {
-      return classifyFailure(cause);
+      return findFailure(cause);
     }
     String message = String.valueOf(exception.getMessage());
     return switch (exception) {
@@ -68,7 +91,7 @@ public final class ErrorReporter
       case AccessDeniedException _ ->
           new CommandException(ExitStatus.FAILURE, message + ": permission denied");
       case IOException _, TimeoutException _ -> new CommandException(ExitStatus.FAILURE, message);
-      default -> throw exception;
+      default -> null;
     };
   }
 

@@ -23,14 +23,7 @@ public final class Text {
 
   /** Returns the text itself, or a JSON string if the text has a control character. */
   public static String escapeControls(String text) {
-    if (!CONTROL.matcher(text).find()) {
-      return text;
-    }
-    // JSON leaves U+007F to U+009F unescaped.
-    return CONTROL
-        .matcher(ProtoJson.format(text))
-        .replaceAll(
-            match -> String.format(Locale.ROOT, "\\\\u%04X", (int) match.group().charAt(0)));
+    return CONTROL.matcher(text).find() ? ProtoJson.format(text) : text;
   }
 
   public static String formatCount(long count) {

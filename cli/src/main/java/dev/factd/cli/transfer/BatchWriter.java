@@ -7,6 +7,7 @@ import dev.factd.cli.transfer.ImportRecord.DefinitionRow;
 import dev.factd.cli.transfer.ImportRecord.EvidenceRow;
 import dev.factd.client.FactdClient;
 import dev.factd.client.PermanentException;
+import dev.factd.client.UnknownOutcomeException;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.EvidenceRecord;
@@ -25,6 +26,7 @@ final class BatchWriter {
   private final boolean isRedefining;
   private final LongAdder writtenCount = new LongAdder();
   private final LongAdder processedCount = new LongAdder();
+  private volatile boolean hasUnknownOutcome;
 
   BatchWriter(FactdClient client, boolean isRedefining) {
     this.client = client;
@@ -33,6 +35,10 @@ final class BatchWriter {
 
   long getWrittenCount() {
     return writtenCount.sum();
+  }
+
+  boolean mayHaveWritten() {
+    return hasUnknownOutcome || getWrittenCount() > 0;
   }
 
   long getProcessedCount() {
@@ -48,11 +54,16 @@ final class BatchWriter {
         case DefinitionRow row -> definitions.add(row);
       }
     }
-    if (!evidence.isEmpty()) {
-      writeEvidence(evidence);
-    }
-    if (!definitions.isEmpty()) {
-      writeDefinitions(definitions);
+    try {
+      if (!evidence.isEmpty()) {
+        writeEvidence(evidence);
+      }
+      if (!definitions.isEmpty()) {
+        writeDefinitions(definitions);
+      }
+    } catch (UnknownOutcomeException e) {
+      hasUnknownOutcome = true;
+      throw e;
     }
     processedCount.add(batch.size());
   }

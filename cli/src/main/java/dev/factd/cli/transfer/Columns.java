@@ -17,6 +17,9 @@ final class Columns {
   /** A column with this suffix holds the bytes of the column without it, in Base64. */
   static final String BASE64_SUFFIX = ProtoJson.BASE64_SUFFIX;
 
+  /** May precede Base64 text, which a spreadsheet would evaluate if it started with "+". */
+  static final String BASE64_PREFIX = "base64:";
+
   static final List<String> EVIDENCE =
       List.of(KEY, VALUE, KEY + BASE64_SUFFIX, VALUE + BASE64_SUFFIX);
   static final List<String> DEFINITION =

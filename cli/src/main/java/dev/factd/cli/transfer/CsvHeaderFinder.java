@@ -1,12 +1,15 @@
 package dev.factd.cli.transfer;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,38 +17,50 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the header of a CSV file, which fixes the delimiter, and checks the lines above it. */
 final class CsvHeaderFinder {
   private static final int MAX_EXCERPT_LENGTH = 60;
   private static final int MAX_TITLE_LINE_COUNT = 1_000;
-  private static final List<CSVFormat> FORMATS =
-      ",;\t|"
-          .chars()
-          .mapToObj(
-              delimiter ->
-                  CSVFormat.RFC4180
-                      .builder()
-                      .setDelimiter((char) delimiter)
-                      .setIgnoreSurroundingSpaces(true)
-                      .get())
-          .toList();
+  // A quoted cell in or above the header may continue for this many characters after a line break.
+  private static final int MAX_CONTINUATION_LENGTH = 1 << 14;
 
-  /** {@code names} are normalized. */
-  record Header(int lineNumber, CSVFormat format, List<String> names) {}
+  /**
+   * {@code names} are normalized. A name may have line breaks, so the header may have several
+   * lines.
+   */
+  record Header(int lineNumber, int endLineNumber, CSVFormat format, List<String> names) {}
 
+  private final List<CSVFormat> formats;
   private final @Nullable Integer requiredLineNumber;
   private final Predicate<List<String>> hasRequiredColumns;
   private final SkipListener skipListener;
+  // For each format, the last line of the record that began above the present line.
+  private final Map<CSVFormat, Integer> recordEndLineNumbers = new HashMap<>();
 
   CsvHeaderFinder(
-      @Nullable Integer requiredLineNumber,
-      Predicate<List<String>> hasRequiredColumns,
-      SkipListener skipListener) {
-    this.requiredLineNumber = requiredLineNumber;
+      InputOptions options, Predicate<List<String>> hasRequiredColumns, SkipListener skipListener) {
+    this.requiredLineNumber = options.headerLineNumber;
     this.hasRequiredColumns = hasRequiredColumns;
     this.skipListener = skipListener;
+    CSVFormat.Builder builder = CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(true);
+    // With this mode, an empty cell is null unless it is quoted.
+    builder.setQuoteMode(QuoteMode.ALL_NON_NULL);
+    if (options.quotes == InputOptions.Quotes.NONE) {
+      builder.setQuote(null);
+    }
+    formats =
+        ",;\t|"
+            .chars()
+            .mapToObj(delimiter -> builder.setDelimiter((char) delimiter).get())
+            .toList();
+  }
+
+  static List<String> getCells(CSVRecord record) {
+    return record.stream().map(Strings::nullToEmpty).toList();
   }
 
   /** Consumes {@code lines} through the header. */
@@ -59,10 +74,13 @@ final class CsvHeaderFinder {
       }
       Header header =
           requiredLineNumber == null || lineNumber == lastLineNumber
-              ? parseHeader(line, lineNumber)
+              ? parseHeader(line.contains("\"") ? line + "\n" + peekText(lines) : line, lineNumber)
               : null;
       if (header != null) {
         skipTitles(titles, header);
+        for (int skipped = lineNumber; skipped < header.endLineNumber; skipped++) {
+          var _ = lines.readLine();
+        }
         return header;
       }
       titles.add(line);
@@ -82,12 +100,27 @@ final class CsvHeaderFinder {
             + " another character set.");
   }
 
-  private @Nullable Header parseHeader(String line, int lineNumber) throws IOException {
-    for (CSVFormat format : FORMATS) {
-      List<String> names = parseCells(line, format).stream().map(Columns::normalizeName).toList();
+  private static String peekText(BufferedReader lines) throws IOException {
+    char[] text = new char[MAX_CONTINUATION_LENGTH];
+    lines.mark(MAX_CONTINUATION_LENGTH + 2);
+    int length = IOUtils.read(lines, text);
+    lines.reset();
+    return new String(text, 0, length);
+  }
+
+  /** Returns the first record of {@code text} if it is the header. */
+  private @Nullable Header parseHeader(String text, int lineNumber) throws IOException {
+    for (CSVFormat format : formats) {
+      if (lineNumber <= recordEndLineNumbers.getOrDefault(format, 0)) {
+        continue;
+      }
+      List<String> cells = parseCells(text, format);
+      int endLineNumber = lineNumber + (int) (String.join(",", cells) + ",").lines().count() - 1;
+      recordEndLineNumbers.put(format, endLineNumber);
+      List<String> names = cells.stream().map(Columns::normalizeName).toList();
       if (hasRequiredColumns.test(names)) {
         checkDistinct(names, lineNumber);
-        return new Header(lineNumber, format, names);
+        return new Header(lineNumber, endLineNumber, format, names);
       }
     }
     return null;
@@ -132,9 +165,9 @@ final class CsvHeaderFinder {
     return line.replace(header.format.getDelimiterString(), "").isBlank();
   }
 
-  private static List<String> parseCells(String line, CSVFormat format) throws IOException {
-    try (CSVParser parser = CSVParser.parse(line, format)) {
-      return parser.stream().flatMap(CSVRecord::stream).toList();
+  private static List<String> parseCells(String text, CSVFormat format) throws IOException {
+    try (CSVParser parser = CSVParser.parse(text, format)) {
+      return parser.stream().findFirst().map(CsvHeaderFinder::getCells).orElse(List.of());
     } catch (UncheckedIOException _) {
       // The line is a title, or has another delimiter.
       return List.of();

@@ -1,9 +1,9 @@
 package dev.factd.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -15,40 +15,67 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows below the header of a CSV file. */
 final class CsvRowReader implements RowReader {
+  // In concatenated files, a byte order mark hides the opening quote of a header.
+  private static final CharMatcher NAME_PADDING = CharMatcher.anyOf("\"\uFEFF");
+
   private final TextInput input;
+  private final InputOptions options;
+  private final RowParser rowParser;
   private final SkipListener skipListener;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final List<String> header;
-  private final int headerLineNumber;
+  private final int headerEndLineNumber;
+  private final char delimiter;
+  private CsvShapeChecker shapeChecker;
+  private int cellCount;
 
   /** Reads through the header. */
-  CsvRowReader(TextInput input, CsvHeaderFinder headerFinder, SkipListener skipListener)
+  CsvRowReader(
+      TextInput input, InputOptions options, RowParser rowParser, SkipListener skipListener)
       throws IOException {
     BufferedReader lines = new BufferedReader(input, 1 << 16);
-    CsvHeaderFinder.Header found = headerFinder.readHeader(lines);
+    CsvHeaderFinder.Header found =
+        new CsvHeaderFinder(options, rowParser::hasRequiredColumns, skipListener).readHeader(lines);
     this.input = input;
+    this.options = options;
+    this.rowParser = rowParser;
     this.skipListener = skipListener;
     parser = found.format().parse(lines);
     records = parser.iterator();
     header = found.names();
-    headerLineNumber = found.lineNumber();
+    headerEndLineNumber = found.endLineNumber();
+    delimiter = found.format().getDelimiterString().charAt(0);
+    shapeChecker = new CsvShapeChecker(header, delimiter, rowParser);
   }
 
   @Override
   public @Nullable Row readRow() throws BadRowException {
     while (true) {
-      long lineNumber = headerLineNumber + parser.getCurrentLineNumber() + 1;
+      long lineNumber = headerEndLineNumber + parser.getCurrentLineNumber() + 1;
       input.startRow(lineNumber);
       if (!hasNextRecord(lineNumber)) {
         return null;
       }
-      String[] cells = records.next().values();
-      if (isRepeatedHeader(lineNumber, cells)) {
-        skipListener.onSkippedLine(lineNumber, "it repeats the header");
-      } else if (!Arrays.stream(cells).allMatch(String::isEmpty)) {
-        return createRow(lineNumber, cells);
+      CSVRecord record = records.next();
+      List<String> cells = CsvHeaderFinder.getCells(record);
+      List<String> names = cells.stream().map(CsvRowReader::normalizeCell).toList();
+      if (isHeader(names)) {
+        skipRepeatedHeader(lineNumber, names);
+      } else if (!cells.stream().allMatch(String::isEmpty)) {
+        if (options.quotes == InputOptions.Quotes.CHECKED) {
+          shapeChecker.checkQuotes(lineNumber, cells);
+        }
+        cellCount = cells.size();
+        return createRow(lineNumber, record, cells);
       }
+    }
+  }
+
+  @Override
+  public void checkShape(Row row) throws BadRowException {
+    if (!options.allowUnevenRows) {
+      shapeChecker.checkCellCount(row.lineNumber(), cellCount);
     }
   }
 
@@ -58,39 +85,61 @@ final class CsvRowReader implements RowReader {
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
         throw new SyntaxException(
-            "line " + lineNumber + ": a quote is not closed, or text follows a closing quote");
+            "line "
+                + lineNumber
+                + ": a quote is not closed, or text follows a closing quote. Give --quotes none if quotation marks are text.");
       }
       throw e;
     }
   }
 
-  /** Concatenated files repeat their header. */
-  private boolean isRepeatedHeader(long lineNumber, String[] cells) {
-    if (cells.length != header.size() || !header.contains(Columns.normalizeName(cells[0]))) {
-      return false;
+  static String normalizeCell(String cell) {
+    return Columns.normalizeName(NAME_PADDING.trimFrom(cell));
+  }
+
+  /** Concatenated files repeat their header, and the second may have other columns. */
+  private boolean isHeader(List<String> names) {
+    if (rowParser.hasRequiredColumns(names)) {
+      return true;
     }
-    List<String> names = Arrays.stream(cells).map(Columns::normalizeName).toList();
-    if (names.containsAll(header) && !names.equals(header)) {
+    for (int column = 0; column < Math.min(names.size(), header.size()); column++) {
+      if (rowParser.isHeaderCell(header.get(column), names.get(column))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void skipRepeatedHeader(long lineNumber, List<String> names) {
+    if (!removeTrailingBlanks(names).equals(removeTrailingBlanks(header))) {
       throw new SyntaxException(
           "line "
               + lineNumber
-              + ": the header repeats with its columns in another order. Import each part as a file of its own.");
+              + ": the header repeats with other columns, or in another order. Import each part as a file of its own. If the line is a record, use JSON Lines.");
     }
-    return names.equals(header);
+    shapeChecker = new CsvShapeChecker(names, delimiter, rowParser);
+    skipListener.onSkippedLine(lineNumber, "it repeats the header");
   }
 
-  private Row createRow(long lineNumber, String[] cells) throws BadRowException {
+  private static List<String> removeTrailingBlanks(List<String> names) {
+    return names.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
+  }
+
+  private Row createRow(long lineNumber, CSVRecord record, List<String> cells)
+      throws BadRowException {
     Map<String, String> cellsByName = new HashMap<>();
-    for (int i = 0; i < cells.length; i++) {
+    boolean hasQuotedBlank = false;
+    for (int i = 0; i < cells.size(); i++) {
       if (i < header.size() && !header.get(i).isEmpty()) {
-        cellsByName.put(header.get(i), cells[i]);
-      } else if (!cells[i].isEmpty()) {
+        cellsByName.put(header.get(i), cells.get(i));
+        hasQuotedBlank |= header.get(i).equals(Columns.VALUE) && "".equals(record.get(i));
+      } else if (!cells.get(i).isEmpty()) {
         throw new BadRowException(
             lineNumber,
             "column %s has no name in the header. Quote a cell that contains the delimiter."
                 .formatted(i + 1));
       }
     }
-    return new Row(lineNumber, cellsByName);
+    return new Row(lineNumber, cellsByName, hasQuotedBlank && header.equals(Columns.EVIDENCE));
   }
 }

@@ -5,6 +5,7 @@ import static dev.factd.cli.common.Text.formatCount;
 import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ConnectionOptions;
+import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
 import dev.factd.cli.common.ShutdownAction;
@@ -15,7 +16,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,21 +60,31 @@ public final class ImportCommand extends OutputCommand {
     if (Files.isDirectory(file)) {
       throw CommandException.createInvalidInput(file + " is a directory");
     }
-    boolean isStandardInput = file.toString().equals("-");
-    if (!isStandardInput && Files.isRegularFile(file)) {
-      importFile(new InputFile(file, file.toString(), format, options));
-      return ExitStatus.OK;
-    }
-    // A pipe can be read only once, but validation and writing each read the input.
+    // The check and the writes each read the input, which must be the same both times.
     Path copy = Files.createTempFile("factd-import-", ".tmp");
     try (ShutdownAction _ = new ShutdownAction(() -> FileUtils.deleteQuietly(copy.toFile()))) {
-      try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
-          OutputStream output = Files.newOutputStream(copy)) {
-        input.transferTo(output);
-      }
+      copyInput(copy);
       importFile(new InputFile(copy, file.toString(), format, options));
     }
     return ExitStatus.OK;
+  }
+
+  private void copyInput(Path copy) throws IOException {
+    boolean isStandardInput = file.toString().equals("-");
+    boolean isRegularFile = !isStandardInput && Files.isRegularFile(file);
+    List<Object> state = isRegularFile ? readFileState() : List.of();
+    try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
+        OutputStream output = Files.newOutputStream(copy)) {
+      input.transferTo(output);
+    }
+    if (isRegularFile && !readFileState().equals(state)) {
+      throw CommandException.createInvalidInput(
+          file + " changed while it was read. Repeat the command when the file is complete.");
+    }
+  }
+
+  private List<Object> readFileState() throws IOException {
+    return List.of(Files.size(file), Files.getLastModifiedTime(file));
   }
 
   private void importFile(InputFile input) throws IOException {
@@ -101,6 +114,20 @@ public final class ImportCommand extends OutputCommand {
     return skippedLineCount == 0 ? "" : "; lines skipped: " + formatCount(skippedLineCount);
   }
 
+  /** Only a conflict keeps its exit status, because the others say that nothing has changed. */
+  private static RuntimeException describePartialImport(CompletionException exception) {
+    CommandException failure = ErrorReporter.findFailure(exception);
+    if (failure == null) {
+      return exception;
+    }
+    return new CommandException(
+        failure.getExitStatus() == ExitStatus.CONFLICT
+            ? ExitStatus.CONFLICT
+            : ExitStatus.OUTCOME_UNKNOWN,
+        failure.getMessage()
+            + "\nThe import is incomplete. Repeating it skips the stored records.");
+  }
+
   private void writeRecords(
       InputFile input, long recordCount, BatchWriter writer, Progress progress) throws IOException {
     String total = formatCount(recordCount);
@@ -112,10 +139,8 @@ public final class ImportCommand extends OutputCommand {
                 () -> "imported " + formatCount(writer.getProcessedCount()) + " of " + total);
           });
       pipeline.flush();
-    } finally {
-      if (writer.getWrittenCount() > 0 && writer.getProcessedCount() < recordCount) {
-        printDiagnostic("The import is incomplete. Repeating it skips the stored records.");
-      }
+    } catch (CompletionException e) {
+      throw writer.mayHaveWritten() ? describePartialImport(e) : e;
     }
     long writtenCount = writer.getWrittenCount();
     printResult(

@@ -62,17 +62,12 @@ final class InputFile {
   }
 
   private void readRecords(SkipListener skipListener, RecordHandler handler) throws IOException {
-    SpreadsheetRowFilter filter = new SpreadsheetRowFilter(options, skipListener);
+    SpreadsheetRowFilter filter = new SpreadsheetRowFilter(options, format, skipListener);
     List<String> errors = new ArrayList<>();
     try (TextInput input = TextInput.open(file, options.charset)) {
       RowReader rows =
           switch (format) {
-            case CSV, TSV ->
-                new CsvRowReader(
-                    input,
-                    new CsvHeaderFinder(
-                        options.headerLineNumber, parser::hasRequiredColumns, skipListener),
-                    skipListener);
+            case CSV, TSV -> new CsvRowReader(input, options, parser, skipListener);
             case JSONL -> new JsonRowReader(input);
           };
       while (errors.size() < MAX_REPORTED_ERROR_COUNT) {
@@ -81,8 +76,10 @@ final class InputFile {
           if (row == null) {
             break;
           }
-          if (format == FileFormat.JSONL || filter.shouldImport(row)) {
-            handler.handleRecord(parser.parseRow(row));
+          if (filter.shouldImport(row)) {
+            ImportRecord record = parser.parseRow(row);
+            rows.checkShape(row);
+            handler.handleRecord(record);
           }
         } catch (BadRowException e) {
           errors.add(e.getMessage());

@@ -7,6 +7,14 @@ import picocli.CommandLine.Option;
 
 /** The options that say how to read an input file. A picocli mixin. */
 final class InputOptions {
+  /** What a quotation mark at the start of a CSV cell means. */
+  enum Quotes {
+    /** It quotes the cell, unless that would merge lines that look like rows. */
+    CHECKED,
+    STRICT,
+    NONE
+  }
+
   @Option(
       names = "--format",
       paramLabel = "csv|tsv|jsonl",
@@ -39,6 +47,26 @@ final class InputOptions {
   @Nullable Integer headerLineNumber;
 
   @Option(
+      names = "--quotes",
+      paramLabel = "checked|strict|none",
+      description =
+          "none reads quotation marks as text. checked, the default, refuses a quoted cell whose lines look like rows.")
+  Quotes quotes = Quotes.CHECKED;
+
+  @Option(
+      names = "--allow-uneven-rows",
+      description =
+          "Accept CSV rows with fewer cells than the header, or with further empty cells.")
+  boolean allowUnevenRows;
+
+  @Option(
+      names = "--unusual-keys",
+      paramLabel = "refuse|skip|store",
+      description =
+          "What to do with a key that has an invisible character, or is not in Unicode form NFC. Default: refuse.")
+  SpreadsheetRowFilter.Action unusualKeys = SpreadsheetRowFilter.Action.REFUSE;
+
+  @Option(
       names = "--total-rows",
       paramLabel = "refuse|skip|store",
       description =
@@ -49,6 +77,6 @@ final class InputOptions {
       names = "--missing-values",
       paramLabel = "refuse|skip|store",
       description =
-          "What to do with a CSV value that is blank, or an error such as #N/A. Default: refuse.")
+          "What to do with a CSV value that is blank, or a cell with an error such as #N/A. Default: refuse.")
   SpreadsheetRowFilter.Action missingValues = SpreadsheetRowFilter.Action.REFUSE;
 }

@@ -42,8 +42,23 @@ final class RowParser {
   }
 
   boolean hasRequiredColumns(List<String> names) {
-    return hasColumn(names, keyColumn)
-        && (hasColumn(names, valueColumn) || hasColumn(names, Columns.FUNCTION));
+    return hasColumn(names, keyColumn) && (hasColumn(names, valueColumn) || isDefinition(names));
+  }
+
+  /** With --value-column, a column named "function" is only one more column of a catalogue. */
+  private boolean isDefinition(Collection<String> names) {
+    return valueColumn.equals(Columns.VALUE) && hasColumn(names, Columns.FUNCTION);
+  }
+
+  boolean isKnownColumn(String name) {
+    return evidenceColumns.contains(name) || definitionColumns.contains(name);
+  }
+
+  /** Whether a cell repeats the name of its column, which a record's would not. */
+  boolean isHeaderCell(String column, String normalizedCell) {
+    return column.equals(normalizedCell)
+        && (column.equals(keyColumn)
+            || (column.equals(valueColumn) && !column.equals(Columns.VALUE)));
   }
 
   ImportRecord parseRow(Row row) throws BadRowException {
@@ -54,7 +69,7 @@ final class RowParser {
         return new ImportRecord.EvidenceRow(
             row.lineNumber(), Put.newBuilder().setKey(readKey(row)).setValue(value).build());
       }
-      if (hasColumn(row.cells().keySet(), Columns.FUNCTION)) {
+      if (isDefinition(row.cells().keySet())) {
         checkColumns(row, definitionColumns);
         return new ImportRecord.DefinitionRow(row.lineNumber(), parseDefinition(row));
       }
@@ -123,8 +138,8 @@ final class RowParser {
   /** Returns empty bytes if the row has neither form of the column. */
   private static ByteString readBytes(Row row, String column, int maxBytes)
       throws InvalidCellException {
-    String text = row.cells().getOrDefault(column, "");
-    String base64 = row.cells().getOrDefault(column + BASE64_SUFFIX, "");
+    String text = row.getCell(column);
+    String base64 = row.getCell(column + BASE64_SUFFIX);
     if (base64.isEmpty()) {
       checkLength(column, measureText(column, text), maxBytes);
       return ByteString.copyFromUtf8(text);
@@ -134,7 +149,12 @@ final class RowParser {
           "both %s and %s are set".formatted(column, column + BASE64_SUFFIX));
     }
     try {
-      byte[] bytes = Base64.getDecoder().decode(base64);
+      byte[] bytes =
+          Base64.getDecoder()
+              .decode(
+                  base64.startsWith(Columns.BASE64_PREFIX)
+                      ? base64.substring(Columns.BASE64_PREFIX.length())
+                      : base64);
       checkLength(column, bytes.length, maxBytes);
       return ByteString.copyFrom(bytes);
     } catch (IllegalArgumentException e) {
@@ -144,7 +164,7 @@ final class RowParser {
 
   /** A cell holds one key, or a JSON array of keys. */
   private static List<String> readHints(Row row, String column) throws InvalidCellException {
-    String text = row.cells().getOrDefault(column, "");
+    String text = row.getCell(column);
     if (text.isEmpty()) {
       return List.of();
     }

@@ -18,8 +18,16 @@ import org.apache.commons.csv.QuoteMode;
 
 /** Writes records so that an import restores their exact bytes. */
 final class RowWriter {
-  private static final Pattern FORMULA_START = Pattern.compile("\\s*[-=+@]");
+  // A spreadsheet that expects another delimiter ignores the quotes, and splits a cell at its own.
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(^|[,;|\\t\\r\\n])[ \\f\\x0B\"]*+[-=+@]");
+  private static final Pattern FORMULA_CHARACTER = Pattern.compile("[-=+@]");
   private static final Pattern SIGNED_NUMBER = Pattern.compile("[-+]\\d+([.,]\\d+)?");
+  private static final Pattern BLANK_OR_SEVERAL_ROWS =
+      Pattern.compile("(?s)[\\h\\p{Cf}]+|(?=.*[\\r\\n]).*[,\\t].*");
+
+  private static final List<String> KEY_COLUMNS =
+      List.of(Columns.KEY, Columns.KEY + Columns.BASE64_SUFFIX);
 
   private final Writer output;
   private final FileFormat format;
@@ -59,18 +67,45 @@ final class RowWriter {
   }
 
   private void putBytes(Map<String, Object> row, String column, ByteString bytes) {
-    if (format != FileFormat.JSONL && isFormula(bytes.toStringUtf8())) {
-      row.put(
-          column + Columns.BASE64_SUFFIX, Base64.getEncoder().encodeToString(bytes.toByteArray()));
-    } else {
-      ProtoJson.putBytes(row, column, bytes);
+    if (bytes.isValidUtf8() && !needsBase64(column, bytes.toStringUtf8())) {
+      row.put(column, bytes.toStringUtf8());
+      return;
     }
+    String base64 = Base64.getEncoder().encodeToString(bytes.toByteArray());
+    row.put(
+        column + Columns.BASE64_SUFFIX,
+        format != FileFormat.JSONL && base64.startsWith("+")
+            ? Columns.BASE64_PREFIX + base64
+            : base64);
+  }
+
+  /** Whether a spreadsheet would evaluate the text, or an import would take it for a mistake. */
+  private boolean needsBase64(String column, String text) {
+    boolean isName = column.equals(Columns.KEY) || column.equals(Columns.FUNCTION);
+    if (isName && CellPatterns.findNameDefect(text) != null) {
+      return true;
+    }
+    return format != FileFormat.JSONL
+        && (isFormula(text)
+            || CellPatterns.isFormulaError(text)
+            || BLANK_OR_SEVERAL_ROWS.matcher(text).matches()
+            || (column.equals(Columns.KEY) && CellPatterns.isTotalLabel(text))
+            || KEY_COLUMNS.contains(CsvRowReader.normalizeCell(text)));
   }
 
   private void putHints(Map<String, Object> row, String column, List<String> keys) {
     if (!keys.isEmpty()) {
-      row.put(column, format != FileFormat.JSONL ? ProtoJson.format(keys) : keys);
+      row.put(column, format != FileFormat.JSONL ? formatHints(keys) : keys);
     }
+  }
+
+  private static String formatHints(List<String> keys) {
+    String json = ProtoJson.format(keys);
+    return isFormula(json)
+        ? FORMULA_CHARACTER
+            .matcher(json)
+            .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)))
+        : json;
   }
 
   private void writeRow(Map<String, Object> row) throws IOException {
@@ -82,6 +117,6 @@ final class RowWriter {
 
   /** True if a spreadsheet would evaluate a cell with this text. */
   private static boolean isFormula(String text) {
-    return FORMULA_START.matcher(text).lookingAt() && !SIGNED_NUMBER.matcher(text).matches();
+    return FORMULA_START.matcher(text).find() && !SIGNED_NUMBER.matcher(text).matches();
   }
 }

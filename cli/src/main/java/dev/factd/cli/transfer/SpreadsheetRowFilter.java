@@ -1,10 +1,9 @@
 package dev.factd.cli.transfer;
 
-import java.text.Normalizer;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Finds the CSV rows that have the form of a record, but probably are none. */
+/** Finds the rows that have the form of a record, but probably are none. */
 final class SpreadsheetRowFilter {
   /** What the import does with one kind of ambiguous row. */
   enum Action {
@@ -13,23 +12,17 @@ final class SpreadsheetRowFilter {
     STORE
   }
 
-  /** Matches "Total", "Grand total:", "Chairs Total" and their common translations. */
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile(
-          "(.* )?((sub)?total[se]?|totaal|sum|(gesamt)?(summe|ergebnis)|gesamt):?",
-          Pattern.CASE_INSENSITIVE);
-
-  /** Matches a blank cell, and the result of a formula that failed. */
-  private static final Pattern MISSING_VALUE =
-      Pattern.compile("\\h*|#(N/A|NAME\\?|(REF|DIV/0|VALUE|NUM|NULL)!)");
+  private static final Pattern BLANK = Pattern.compile("[\\h\\p{Cf}]*");
 
   private final InputOptions options;
+  private final FileFormat format;
   private final SkipListener skipListener;
   private final String keyColumn;
   private final String valueColumn;
 
-  SpreadsheetRowFilter(InputOptions options, SkipListener skipListener) {
+  SpreadsheetRowFilter(InputOptions options, FileFormat format, SkipListener skipListener) {
     this.options = options;
+    this.format = format;
     this.skipListener = skipListener;
     keyColumn = Columns.normalizeName(options.keyColumn);
     valueColumn = Columns.normalizeName(options.valueColumn);
@@ -37,41 +30,77 @@ final class SpreadsheetRowFilter {
 
   /** Returns false, and tells the listener, if an option says to skip {@code row}. */
   boolean shouldImport(Row row) throws BadRowException {
-    // An export has this column, and each of its rows is a record.
-    if (row.cells().containsKey(keyColumn + Columns.BASE64_SUFFIX)) {
-      return true;
-    }
-    String key = row.cells().getOrDefault(keyColumn, "");
-    if (!Normalizer.isNormalized(key, Normalizer.Form.NFC)) {
-      throw new BadRowException(
-          row.lineNumber(),
-          "the key '"
-              + key
-              + "' is not in Unicode form NFC, so it differs from the same key as typed. Retype it, or give its exact bytes in a column "
-              + keyColumn
-              + Columns.BASE64_SUFFIX
-              + ".");
-    }
-    for (String label : key.isEmpty() ? row.cells().values() : List.of(key)) {
-      if (TOTAL_LABEL.matcher(label).matches()
-          && !applyAction(
-              row,
-              options.totalRows,
-              "--total-rows",
-              "'" + label + "' looks like a spreadsheet's total")) {
-        return false;
+    return (format == FileFormat.JSONL || (checkTotal(row) && checkErrors(row) && checkBlank(row)))
+        && checkName(row, keyColumn)
+        && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
+  }
+
+  private boolean checkName(Row row, String column) throws BadRowException {
+    String name = row.getCell(column);
+    String defect = CellPatterns.findNameDefect(name);
+    return defect == null
+        || applyAction(
+            row,
+            options.unusualKeys,
+            "--unusual-keys",
+            "the %s '%s' %s, so it differs from the same text as typed"
+                .formatted(column, name, defect));
+  }
+
+  private boolean checkTotal(Row row) throws BadRowException {
+    for (String label : hasKey(row) ? List.of(row.getCell(keyColumn)) : row.cells().values()) {
+      if (CellPatterns.isTotalLabel(label)) {
+        return applyAction(
+            row,
+            options.totalRows,
+            "--total-rows",
+            "'" + label + "' looks like a spreadsheet's total");
       }
     }
-    String value = row.cells().get(valueColumn);
-    if (key.isEmpty() || value == null || !MISSING_VALUE.matcher(value).matches()) {
-      return true;
+    return true;
+  }
+
+  private boolean checkErrors(Row row) throws BadRowException {
+    List<String> columns =
+        row.cells().containsKey(valueColumn)
+            ? List.of(keyColumn, valueColumn)
+            : List.of(
+                keyColumn,
+                Columns.FUNCTION,
+                Columns.PARAMETERS,
+                Columns.EVIDENCE_HINTS,
+                Columns.FACT_HINTS);
+    for (String column : columns) {
+      if (CellPatterns.isFormulaError(row.getCell(column))) {
+        return applyMissingValueAction(row, column, row.getCell(column));
+      }
     }
+    return true;
+  }
+
+  private boolean checkBlank(Row row) throws BadRowException {
+    String value = row.cells().get(valueColumn);
+    return value == null
+        || !BLANK.matcher(value).matches()
+        || !hasKey(row)
+        || row.isEmptyValueExported()
+        || !row.getCell(valueColumn + Columns.BASE64_SUFFIX).isEmpty()
+        || applyMissingValueAction(row, valueColumn, "blank");
+  }
+
+  private boolean hasKey(Row row) {
+    return !row.getCell(keyColumn).isEmpty()
+        || !row.getCell(keyColumn + Columns.BASE64_SUFFIX).isEmpty();
+  }
+
+  private boolean applyMissingValueAction(Row row, String column, String description)
+      throws BadRowException {
+    String owner = column.equals(keyColumn) ? "" : " of '" + row.getCell(keyColumn) + "'";
     return applyAction(
         row,
         options.missingValues,
         "--missing-values",
-        "the %s of '%s' is %s"
-            .formatted(valueColumn, key, value.startsWith("#") ? value : "blank"));
+        "the " + column + owner + " is " + description);
   }
 
   private boolean applyAction(Row row, Action action, String optionName, String cause)

@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Writes messages as JSON. Unlike the canonical Protocol Buffers mapping, this one suits curl and
@@ -24,14 +25,19 @@ public final class ProtoJson {
   public static final String BASE64_SUFFIX = "_base64";
 
   private static final JsonMapper MAPPER = new JsonMapper();
+  // JSON allows these control characters in strings, but a terminal interprets them.
+  private static final Pattern UNESCAPED_CONTROL = Pattern.compile("[\\x7F-\\x9F]");
 
   private ProtoJson() {}
 
   /** Returns one line of JSON for a message, or for maps, lists and scalars. */
   public static String format(Object value) {
     try {
-      return MAPPER.writeValueAsString(
-          value instanceof Message message ? toObject(message) : value);
+      String json =
+          MAPPER.writeValueAsString(value instanceof Message message ? toObject(message) : value);
+      return UNESCAPED_CONTROL
+          .matcher(json)
+          .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

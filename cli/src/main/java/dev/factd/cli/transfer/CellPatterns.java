@@ -1,0 +1,63 @@
+package dev.factd.cli.transfer;
+
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes cells that are probably not meant as data. An export writes such text in Base64. */
+final class CellPatterns {
+  private static final String TOTAL = "(sub-?|sous-|eind)?tota(l[seit]?|al|ux)";
+
+  /** Matches "Total", "Grand total:", "Total (EUR)" and their common translations. */
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile(
+          "(.*\\h)?(%s|sum|(gesamt|zwischen|end)?(summe|ergebnis)|gesamt):?|%s:?\\h.*"
+              .formatted(TOTAL, TOTAL),
+          Pattern.CASE_INSENSITIVE);
+
+  /** The forms of a failed formula's result, whose words depend on the spreadsheet's language. */
+  private static final Pattern FORMULA_ERROR =
+      Pattern.compile(
+          String.join(
+              "|",
+              // #DIV/0!, #NOM?, #Num!
+              "#[\\u00a1\\u00bf]?\\p{L}[\\p{L}\\p{M}\\d/_. ]*[!?]",
+              // #N/A, #NV, #GETTING_DATA, but no colour such as #FFF
+              "#(?!\\p{XDigit}{3,8}$)[\\p{Lu}\\p{Lo}][\\p{Lu}\\p{Lo}/_.]+",
+              "#N/A .*|#Error",
+              // A column that is too narrow for its number
+              "#{3,}",
+              // Err:502
+              "\\p{Lu}\\p{Ll}+ ?:5[0-4]\\d"));
+
+  // Spaces, controls, format characters, and the letters and symbols that have no glyph.
+  private static final String INVISIBLE =
+      "[\\p{Z}\\p{Cc}\\p{Cf}\\u034f\\u115f\\u1160\\u2800\\u3164\\uffa0]";
+  private static final Pattern INVISIBLE_CHARACTER =
+      Pattern.compile("^" + INVISIBLE + "|" + INVISIBLE + "\\z|[\\u00ad\\u200b\\u2060\\ufeff]");
+
+  private CellPatterns() {}
+
+  static boolean isTotalLabel(String text) {
+    return TOTAL_LABEL.matcher(text).matches();
+  }
+
+  static boolean isFormulaError(String text) {
+    return FORMULA_ERROR.matcher(text).matches();
+  }
+
+  /** Returns why a key or function name differs from the same name as typed, or null. */
+  static @Nullable String findNameDefect(String name) {
+    return INVISIBLE_CHARACTER
+        .matcher(name)
+        .results()
+        .findFirst()
+        .map(
+            match ->
+                "has the invisible character U+%04X".formatted(name.codePointAt(match.start())))
+        .orElse(
+            Normalizer.isNormalized(name, Normalizer.Form.NFC)
+                ? null
+                : "is not in Unicode form NFC");
+  }
+}

@@ -1,0 +1,255 @@
+package dev.factd.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.Definitions;
+import dev.factd.cli.transfer.ImportRecord.EvidenceRow;
+import dev.factd.cli.transfer.SpreadsheetRowFilter.Action;
+import dev.factd.protocol.EvidenceRecord;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file is either read as its author meant it, or refused with the line and the cause. */
+class AmbiguousFileTest {
+  private static final String EXPORT_HEADER = "key,value,key_base64,value_base64\n";
+
+  @TempDir Path directory;
+  private final InputOptions options = new InputOptions();
+  private FileFormat format = FileFormat.CSV;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"Product\n(name, colour)\",SKU,Price,Stock\r\n\"Chair, oak\",C-1,80.00,5\r\n",
+        "Old,\"Article\r\nname\",SKU,Price,\"In\nstock\"\r\n17,Chair,C-1,80.00,\r\n",
+        "\"Columns:\nSKU,Price\nand more\"\nPrice,SKU,Stock\n80.00,C-1,5\n"
+      })
+  void readsWrappedHeadersAndTitles(String text) throws IOException {
+    selectCatalogueColumns();
+    assertThat(readEvidence(text)).containsExactly("C-1=80.00");
+    assertRefused(text + "x,y,z,w,v,u\n", "line " + (text.lines().count() + 1) + ": column");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SKU,Cost,Price", "SKU,Cost,Stock", "Article,Price,Stock", "Price,SKU"})
+  void refusesASecondHeaderWithOtherColumns(String header) {
+    selectCatalogueColumns();
+    assertRefused(
+        "SKU,Price,Stock\nchair,80,5\n" + header + "\nlamp,20,36\n", "line 3: the header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\ufeff\"key\",\"value\"\r\n\"a\",\"1\"\r\n\ufeff\"key\",\"value\"\r\n\"b\",\"2\"\r\n",
+        "key,value\na,1\nkey,value,,\nb,2,,\n",
+        "key,value,note,\na,1,,\nkey,value,note\nb,2,\n"
+      })
+  void skipsASecondHeaderWithTheSameColumns(String text) throws IOException {
+    assertThat(readEvidence(text)).containsExactly("a=1", "b=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SKU,Price,Notes\nchair,80.00,\nsofa,1,299.00,\n",
+        "SKU,Price,Notes,,\nchair,80.00,,,\nsofa,1,299.00,,,\n",
+        "SKU;Name;Cost;Price;Notes\n\nsofa;Sofa; oak;50;80;\nlamp;Lamp;20;36;new\n",
+        "SKU,Cost,Price,Stock\nchair,50,80,5\nlamp,36,7\n",
+        "title\nSKU,Price,Notes\nsofa,1,299.00,\n"
+      })
+  void refusesARowWhoseCellsMayHaveShifted(String text) throws IOException {
+    selectCatalogueColumns();
+    assertRefused(text, "line 3: the row has", "--allow-uneven-rows");
+    options.allowUnevenRows = true;
+    assertThat(readEvidence(text)).isNotEmpty();
+  }
+
+  @Test
+  void acceptsUnevenRowsThatCannotHaveShifted() throws IOException {
+    assertThat(readRecords("key,function,parameters\na,f\nb,f,1\n")).hasSize(2);
+    assertThat(readEvidence("key,value\na,1,\nb,2\n")).containsExactly("a=1", "b=2");
+    selectCatalogueColumns();
+    options.totalRows = Action.SKIP;
+    assertThat(readEvidence("SKU|Price|Notes\na|1|x|\nb|2||\nTotal|3\n"))
+        .containsExactly("a=1", "b=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#SPILL!",
+        "#ERROR!",
+        "Err:502",
+        "Fehler:508",
+        "#NV",
+        "#NOM?",
+        "#N/D",
+        "#\u00a1VALOR!",
+        "#\u041d/\u0414",
+        "#DIV/0!",
+        "#GETTING_DATA",
+        "########",
+        "#Num!"
+      })
+  void refusesAFormulaErrorInAnyImportedColumn(String error) throws IOException {
+    for (String text :
+        List.of(
+            "key,value\na,%s\n",
+            "key,value\n%s,1\n", "key,function,parameters\na,f,%s\n", EXPORT_HEADER + "a,%s,,\n")) {
+      options.missingValues = Action.REFUSE;
+      assertRefused(text.replace("%s", error), "line 2", error, "--missing-values");
+      options.missingValues = Action.SKIP;
+      assertThat(readRecords(text.replace("%s", error))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#FF0000", "#FFF", "#1", "#sale", "port:502", "total_cost", "Totalizer"})
+  void storesTextThatOnlyResemblesAnErrorOrATotal(String text) throws IOException {
+    assertThat(readEvidence("key,value\n" + text + "," + text)).containsExactly(text + "=" + text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Total g\u00e9n\u00e9ral", "Totale complessivo", "Eindtotaal", "Total (EUR)"})
+  void refusesTotalLabels(String label) {
+    assertRefused("key,value\n" + label + ",960\n", "line 2", "--total-rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\u00a0", "a\u202f", "\u200ba", "\ufeffa", "a\u200bb", "a ", "e\u0301"})
+  void refusesAnUnusualKeyInEveryFormat(String key) throws IOException {
+    assertRefused("key,value\n\"" + key + "\",1\n", "line 2", "--unusual-keys");
+    assertRefused(EXPORT_HEADER + "\"" + key + "\",1,,\n", "line 2", "--unusual-keys");
+    format = FileFormat.JSONL;
+    String line = "{\"key\": \"" + key + "\", \"value\": 1}";
+    assertRefused(line, "line 1", "--unusual-keys");
+    options.unusualKeys = Action.STORE;
+    assertThat(readEvidence(line)).containsExactly(key + "=1");
+  }
+
+  @Test
+  void refusesStrayQuotationMarksThatMergeRows() throws IOException {
+    selectCatalogueColumns();
+    String text = "SKU\tName\tPrice\nchair\t\"Oslo\t80\nlamp\tLamp\t36\nscreen\t24\"\t199\n";
+    assertRefused(text, "line 2: the quoted cell in column 2", "--quotes none");
+    assertRefused("SKU,Price\nchair,\"\nlamp,\"\n", "line 2: the quoted cell");
+    options.quotes = InputOptions.Quotes.NONE;
+    assertThat(readEvidence(text)).containsExactly("chair=80", "lamp=36", "screen=199");
+    options.quotes = InputOptions.Quotes.STRICT;
+    assertThat(readEvidence(text)).containsExactly("chair=199");
+  }
+
+  @Test
+  void misspelledValueColumnDoesNotMakeACatalogueDefinitions() {
+    selectCatalogueColumns();
+    assertRefused("SKU,Function,Prize\nchair,seating,80\n", "found no header");
+  }
+
+  @Test
+  void valueIsBlankOnlyIfNeitherBase64NorAnExportSaysOtherwise() throws IOException {
+    assertThat(readEvidence("key,value,value_base64\na,,aGk=\n")).containsExactly("a=hi");
+    assertThat(readEvidence(EXPORT_HEADER + "\"a\",\"\",,\n")).containsExactly("a=");
+    assertRefused(EXPORT_HEADER + "a,,,\n", "line 2: the value of 'a' is blank");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void exportOfAmbiguousTextImportsUnchanged(FileFormat exportFormat) throws IOException {
+    format = exportFormat;
+    List<String> texts =
+        List.of(
+            "Total",
+            "#N/A",
+            "key",
+            "value",
+            " ",
+            "a\u00a0",
+            "e\u0301",
+            "a\tb\tc\nd\te",
+            "a,b,c\nd,e");
+    for (String key : texts) {
+      for (String value : texts) {
+        assertThat(readEvidence(exportRecord(key, ByteString.copyFromUtf8(value))))
+            .containsExactly(key + "=" + value);
+      }
+    }
+  }
+
+  @Test
+  void noPartOfAnExportedCellStartsAFormula() throws IOException {
+    StringWriter text = new StringWriter();
+    new RowWriter(text, format, Columns.DEFINITION)
+        .writeDefinition(
+            Definitions.createDefinition(
+                "a", "f", ByteString.EMPTY, List.of("b;=1+1;c"), List.of()));
+    assertThat(
+            ((ImportRecord.DefinitionRow) readRecords(text.toString()).getFirst())
+                .definition()
+                .getInputHints(0)
+                .getKey())
+        .isEqualTo("b;=1+1;c");
+    for (ByteString value :
+        Stream.of(
+                "oak;=1+1;brown".getBytes(UTF_8),
+                "a\n@b".getBytes(UTF_8),
+                HexFormat.of().parseHex("fb5db7"))
+            .map(ByteString::copyFrom)
+            .toList()) {
+      String export = exportRecord("a", value);
+      assertThat(((EvidenceRow) readRecords(export).getFirst()).put().getValue()).isEqualTo(value);
+      text.write(export);
+    }
+    assertThat(text.toString()).doesNotContainPattern("[,;\n]\"*[-=+@]");
+  }
+
+  private String exportRecord(String key, ByteString value) throws IOException {
+    StringWriter text = new StringWriter();
+    new RowWriter(text, format, Columns.EVIDENCE)
+        .writeEvidence(EvidenceRecord.newBuilder().setKey(key).setValue(value).build());
+    return text.toString();
+  }
+
+  private void selectCatalogueColumns() {
+    options.keyColumn = "SKU";
+    options.valueColumn = "Price";
+    options.ignoreOtherColumns = true;
+  }
+
+  private void assertRefused(String text, String... expectedMessages) {
+    assertThatThrownBy(() -> readRecords(text))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContainingAll(expectedMessages);
+  }
+
+  private List<String> readEvidence(String text) throws IOException {
+    return readRecords(text).stream()
+        .map(
+            record ->
+                record.getKey() + "=" + ((EvidenceRow) record).put().getValue().toStringUtf8())
+        .toList();
+  }
+
+  private List<ImportRecord> readRecords(String text) throws IOException {
+    List<ImportRecord> records = new ArrayList<>();
+    new InputFile(Files.writeString(directory.resolve("input"), text), "input", format, options)
+        .readRecords(records::add);
+    return records;
+  }
+}

@@ -1,0 +1,12 @@
+# N66: two stray quotation marks merged rows
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A chair got a monitor's price, and two records were missing.
+
+**Cause.** The file is also valid quoted CSV.
+
+**Fix.** A quoted cell is refused if its lines would each have the row's cell count. `--quotes none` and `--quotes strict` settle it. In a
+comma-separated file of two columns, any text with a comma in its last line has that form, so only ditto marks count there.
+
+**Test.** `AmbiguousFileTest.refusesStrayQuotationMarksThatMergeRows`.
