@@ -75,6 +75,7 @@ final class Server {
         DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId)) {
       if (credentials != null) {
         DataDirectory.markSecured(directory.getPath());
+        credentials.startCopyingCaFile(directory.getScratchDirectory());
       } else if (!options.isInsecure) {
         directory.checkIsNotSecured();
       }

@@ -1,6 +1,7 @@
 package dev.factd.cli.transfer;
 
 import java.text.Normalizer;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,10 @@ final class CellPatterns {
         .findFirst()
         .map(
             match ->
-                "has the invisible character U+%04X".formatted(name.codePointAt(match.start())))
+                String.format(
+                    Locale.ROOT,
+                    "has the invisible character U+%04X",
+                    name.codePointAt(match.start())))
         .orElse(
             Normalizer.isNormalized(name, Normalizer.Form.NFC)
                 ? null

@@ -11,6 +11,7 @@ import java.io.Writer;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -104,7 +105,8 @@ final class RowWriter {
     return isFormula(json)
         ? FORMULA_CHARACTER
             .matcher(json)
-            .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)))
+            .replaceAll(
+                match -> String.format(Locale.ROOT, "\\\\u%04X", (int) match.group().charAt(0)))
         : json;
   }
 

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -37,7 +38,8 @@ public final class ProtoJson {
           MAPPER.writeValueAsString(value instanceof Message message ? toObject(message) : value);
       return UNESCAPED_CONTROL
           .matcher(json)
-          .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
+          .replaceAll(
+              match -> String.format(Locale.ROOT, "\\\\u%04X", (int) match.group().charAt(0)));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -15,19 +15,28 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.spec.MGF1ParameterSpec;
+import java.security.spec.PSSParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +69,7 @@ public final class NodeCredentials {
   private final Map<String, String> loadedTexts = new HashMap<>();
   private final Map<String, String> loggedErrors = new HashMap<>();
   private List<X509Certificate> authorities = List.of();
+  private @Nullable Path caFileCopy;
   private volatile Instant expiry = Instant.EPOCH;
 
   /** Fails unless all files are valid. */
@@ -81,8 +91,26 @@ public final class NodeCredentials {
     return tokens;
   }
 
-  public Path getCaFile() {
-    return directory.resolve(CA_FILE);
+  /** Returns a copy of the last valid CA file. Call {@link #startCopyingCaFile} first. */
+  public synchronized Path getCaFile() {
+    return Objects.requireNonNull(caFileCopy);
+  }
+
+  /** The node's own clients read their authorities from a file, which must always be valid. */
+  public synchronized void startCopyingCaFile(Path scratchDirectory) throws IOException {
+    caFileCopy = scratchDirectory.resolve(CA_FILE);
+    copyAuthorities(authorities);
+  }
+
+  private void copyAuthorities(List<X509Certificate> certificates) throws IOException {
+    if (caFileCopy != null) {
+      StringBuilder text = new StringBuilder();
+      for (X509Certificate certificate : certificates) {
+        text.append(Pem.formatCertificate(certificate));
+      }
+      Path partialFile = Files.writeString(caFileCopy.resolveSibling(CA_FILE + ".partial"), text);
+      Files.move(partialFile, caFileCopy, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   /** Returns when the certificate in use expires. */
@@ -156,8 +184,11 @@ public final class NodeCredentials {
     }
   }
 
-  private void loadAuthorities(String text) throws IOException, GeneralSecurityException {
-    authorities = Pem.parseCertificates(text);
+  private synchronized void loadAuthorities(String text)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> certificates = Pem.parseCertificates(text);
+    copyAuthorities(certificates);
+    authorities = certificates;
     trustManager.updateTrustCredentials(authorities.toArray(X509Certificate[]::new));
   }
 
@@ -172,8 +203,32 @@ public final class NodeCredentials {
     parameters.setRevocationEnabled(false);
     CertPathValidator.getInstance("PKIX")
         .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
-    keyManager.updateIdentityCredentials(
-        chain.toArray(X509Certificate[]::new), Pem.parsePrivateKey(text));
+    PrivateKey key = Pem.parsePrivateKey(text);
+    checkKeyPair(key, chain.getFirst().getPublicKey());
+    keyManager.updateIdentityCredentials(chain.toArray(X509Certificate[]::new), key);
     expiry = chain.getFirst().getNotAfter().toInstant();
+  }
+
+  private static void checkKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (publicKey.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> publicKey.getAlgorithm();
+            });
+    if (publicKey.getAlgorithm().equals("RSASSA-PSS")) {
+      signature.setParameter(
+          Objects.requireNonNullElse(
+              publicKey.getParams(),
+              new PSSParameterSpec("SHA-256", "MGF1", MGF1ParameterSpec.SHA256, 32, 1)));
+    }
+    signature.initSign(privateKey);
+    byte[] emptyMessageSignature = signature.sign();
+    signature.initVerify(publicKey);
+    if (!signature.verify(emptyMessageSignature)) {
+      throw new InvalidKeyException("the private key does not belong to the certificate");
+    }
   }
 }

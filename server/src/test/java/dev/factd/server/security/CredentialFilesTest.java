@@ -2,6 +2,7 @@ package dev.factd.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -121,6 +122,34 @@ final class CredentialFilesTest {
             .issueNodeIdentity(0, List.of("localhost"), Duration.ofDays(1)));
     assertThatThrownBy(() -> new NodeCredentials(nodeDirectory, 0))
         .hasMessageContaining("trust anchors");
+  }
+
+  @Test
+  void aNodeRefusesACertificateWithAnotherKey() throws Exception {
+    assertThat(runCommand("1=node-1.example:1:2")).isZero();
+    Files.writeString(
+        directory.resolve("node-0/node.pem"),
+        Pem.formatCertificate(Pem.parseCertificates(readFile("node-0/node.pem")).getFirst())
+            + Pem.formatPrivateKey(Pem.parsePrivateKey(readFile("node-1/node.pem"))));
+
+    assertThatThrownBy(() -> new NodeCredentials(directory.resolve("node-0"), 0))
+        .hasMessageContaining("does not belong to the certificate");
+  }
+
+  @Test
+  void theNodesOwnClientsKeepTheLastValidAuthorities(@TempDir Path scratchDirectory)
+      throws Exception {
+    NodeCredentials credentials = new NodeCredentials(directory.resolve("node-0"), 0);
+    credentials.startCopyingCaFile(scratchDirectory);
+    String authority = readFile("ca.pem");
+
+    Files.writeString(directory.resolve("node-0/ca.pem"), authority.substring(0, 100));
+    assertThat(credentials.getCaFile()).hasContent(authority);
+
+    Files.writeString(directory.resolve("node-0/ca.pem"), authority + authority);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(credentials.getCaFile()).hasContent(authority + authority));
   }
 
   @Test
