@@ -111,7 +111,12 @@ public final class LeaderLookups {
 
   /** A forwarder's request for a key replaces its earlier ones, since it covers their lookups. */
   private void receiveKey(Waiter waiter, long now) {
-    long hash = KeyHash.of(KeyHash.FACT, waiter.key.toByteArray());
+    byte[] key = waiter.key.toByteArray();
+    long hash = KeyHash.of(KeyHash.FACT, key);
+    if (!store.getSplitState().ownsKey(key)) {
+      answerMovedKey(hash, key, waiter);
+      return;
+    }
     List<Waiter> waiters = waitersByHash.computeIfAbsent(hash, _ -> new ArrayList<>(1));
     for (int index = 0; index < waiters.size(); index++) {
       if (waiters.get(index).hasSameKeyAndForwarder(waiter)) {
@@ -128,6 +133,20 @@ public final class LeaderLookups {
       waiters.add(waiter);
     }
     removeIfUnused(hash, waiters);
+  }
+
+  /**
+   * Answers only from a frozen copy that is current. The forwarder sends an unanswered key to the
+   * new shard once its layout has that shard.
+   */
+  private void answerMovedKey(long hash, byte[] key, Waiter waiter) {
+    long revision = store.getEvidenceRevision();
+    FactRecord record = store.findCurrent(hash, key);
+    if (record != null) {
+      LookupResult.Builder result = LookupResults.createValidResult(record);
+      LookupResults.addRevisions(result, record, revision);
+      addResult(waiter, result, false);
+    }
   }
 
   private void removeIfUnused(long hash, List<Waiter> waiters) {
@@ -166,6 +185,11 @@ public final class LeaderLookups {
         result.setStaleValue(record.getValue());
       }
     }
+    addResult(waiter, result, isWaiting);
+    return !isWaiting;
+  }
+
+  private void addResult(Waiter waiter, LookupResult.Builder result, boolean isWaiting) {
     repliesByForwarder
         .computeIfAbsent(waiter.request.forwarderId, _ -> new Reply(waiter.request))
         .addResult(
@@ -175,7 +199,6 @@ public final class LeaderLookups {
                 .setResult(result)
                 .setIsWaiting(isWaiting)
                 .build());
-    return !isWaiting;
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.fact.SplitState;
-import dev.factd.core.wire.ForwardedLookup;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
@@ -26,23 +25,6 @@ final class RequestRouting {
       case EXPLAIN -> hasMovedKey(Stream.of(request.getExplain().getKey()), split);
       default -> true;
     };
-  }
-
-  /** The forwarder sends the unanswered keys to the new shard once its layout has that shard. */
-  static ForwardedLookup removeMovedKeys(ForwardedLookup lookup, SplitState split) {
-    if (!hasMovedKey(lookup.getKeysList().stream(), split)) {
-      return lookup;
-    }
-    ForwardedLookup.Builder kept =
-        lookup.toBuilder().clearKeys().clearWaitMs().clearIncludeStaleValue();
-    for (int index = 0; index < lookup.getKeysCount(); index++) {
-      if (split.ownsKey(lookup.getKeysBytes(index).toByteArray())) {
-        kept.addKeys(lookup.getKeys(index))
-            .addWaitMs(lookup.getWaitMs(index))
-            .addIncludeStaleValue(lookup.getIncludeStaleValue(index));
-      }
-    }
-    return kept.build();
   }
 
   private static boolean hasMovedKey(Stream<String> keys, SplitState split) {

@@ -59,10 +59,7 @@ final class RequestServer {
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
       case LOOKUP ->
-          leader.lookups.receiveLookup(
-              request.getCallId(),
-              RequestRouting.removeMovedKeys(request.getLookup(), leader.store.getSplitState()),
-              replier);
+          leader.lookups.receiveLookup(request.getCallId(), request.getLookup(), replier);
       case DEFINE -> serveDefine(request.getDefine(), replier);
       case COLLISION_QUERY ->
           replier.accept(

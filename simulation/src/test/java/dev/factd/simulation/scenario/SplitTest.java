@@ -105,6 +105,17 @@ class SplitTest {
   }
 
   @SeededTest
+  void frozenFactIsValidOnANodeThatLacksItsCommit(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.network.holdMessages(TestCluster.matchNode(0, TestCluster.SHARD_GROUP));
+      commitMovedFact(context);
+      freezeAndStallChild(context);
+
+      assertThat(context.lookupFact(0, KEY).getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @SeededTest
   void staleCountIsALowerBoundWhileFactsAreFrozen(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       defineMovedFact(context);
