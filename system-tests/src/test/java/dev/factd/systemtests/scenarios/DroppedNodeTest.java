@@ -31,7 +31,8 @@ class DroppedNodeTest {
         node.pause();
       }
       survivor.restart("--force-members=0");
-      client.put("rate", encodeNumber(2));
+      // An attempt may wait in the socket of a paused node, which applies it when it resumes.
+      client.put("fee", encodeNumber(2));
       survivor.kill();
       for (LocalNode node : droppedNodes) {
         node.resume();
