@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final String MAIN_CLASS = "dev.factd.cli.Main";
+  private static final int MAX_START_ATTEMPT_COUNT = 3;
 
   private final PortBlock ports;
   private final Builder builder;
@@ -158,17 +159,41 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
 
-    /** Starts the processes, and kills them unless all are ready within {@code timeout}. */
+    /**
+     * Starts the processes, and kills them unless all are ready within {@code timeout}. A new
+     * cluster without a base port moves to other ports if a process takes one before its node.
+     */
     public LocalCluster startAndWait(Duration timeout)
         throws IOException, InterruptedException, TimeoutException {
-      LocalCluster cluster = start();
-      try {
-        cluster.waitUntilReady(timeout);
-        return cluster;
-      } catch (IOException | InterruptedException | TimeoutException e) {
-        cluster.close();
-        throw e;
+      boolean isMovable =
+          basePort == 0
+              && IntStream.range(0, nodeCount)
+                  .mapToObj(this::getDataDirectory)
+                  .noneMatch(Files::exists);
+      for (int attempt = 1; ; attempt++) {
+        LocalCluster cluster = start();
+        try {
+          cluster.waitUntilReady(timeout);
+          return cluster;
+        } catch (IOException | InterruptedException | TimeoutException e) {
+          cluster.close();
+          if (!isMovable
+              || attempt == MAX_START_ATTEMPT_COUNT
+              || !(e instanceof IOException
+                  && String.valueOf(e.getMessage()).contains("Address already in use"))) {
+            throw e;
+          }
+          // The data directories contain the old addresses.
+          for (LocalNode node : cluster.nodes) {
+            node.wipe();
+            Files.delete(node.getLogFile());
+          }
+        }
       }
+    }
+
+    Path getDataDirectory(int nodeId) {
+      return directory.resolve("node-" + nodeId);
     }
 
     /** Adds the CA certificate and the admin token, if the cluster has credentials. */

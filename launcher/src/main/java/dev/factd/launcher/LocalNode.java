@@ -38,7 +38,7 @@ public final class LocalNode {
     this.id = id;
     this.ports = ports;
     Path directory = cluster.getDirectory();
-    dataDirectory = directory.resolve("node-" + id);
+    dataDirectory = cluster.getDataDirectory(id);
     savedDataDirectory = directory.resolve("node-" + id + ".saved");
     logFile = directory.resolve("node-" + id + ".log");
     faultFile = new FaultFile(directory.resolve("faults-" + id + ".properties"));

@@ -3,7 +3,9 @@ package dev.factd.launcher;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -39,8 +41,6 @@ final class PortBlock implements AutoCloseable {
 
   /** Reserves any block in which the ports of {@code nodeCount} nodes are free. */
   static PortBlock reserveAny(int nodeCount) throws IOException {
-    // A block is probed only once: a process that another thread spawns briefly holds a copy of
-    // each socket, so a port that was just closed may still be in use.
     return selectBlock(
         basePort -> {
           try (ServerSocket _ = lockSelection(basePort)) {
@@ -67,17 +67,21 @@ final class PortBlock implements AutoCloseable {
   }
 
   static PortBlock reserve(int basePort, int nodeCount) throws IOException {
-    PortBlock block = new PortBlock(basePort);
-    try {
-      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-        listen(block.getClientPort(nodeId)).close();
-        listen(block.getPeerPort(nodeId)).close();
-        listen(block.getHttpPort(nodeId)).close();
-      }
-      return block;
-    } catch (IOException e) {
-      block.close();
-      throw e;
+    checkFree(basePort, nodeCount);
+    return new PortBlock(basePort);
+  }
+
+  /**
+   * Throws BindException if the block is reserved or a node's port is in use. The probes do not
+   * listen: a process that another thread spawns briefly holds a copy of each socket, and the copy
+   * of a listening one would keep its port in use.
+   */
+  static void checkFree(int basePort, int nodeCount) throws IOException {
+    probePort(basePort + MAX_NODE_COUNT);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      probePort(basePort + nodeId);
+      probePort(basePort + PEER_OFFSET + nodeId);
+      probePort(basePort + HTTP_OFFSET + nodeId);
     }
   }
 
@@ -102,7 +106,20 @@ final class PortBlock implements AutoCloseable {
     try {
       return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
     } catch (BindException e) {
-      throw new BindException("Cannot listen on " + HOST + ":" + port + ": " + e.getMessage());
+      throw describeFailure(port, e);
     }
+  }
+
+  private static void probePort(int port) throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+    } catch (BindException e) {
+      throw describeFailure(port, e);
+    }
+  }
+
+  private static BindException describeFailure(int port, BindException cause) {
+    return new BindException("Cannot listen on " + HOST + ":" + port + ": " + cause.getMessage());
   }
 }

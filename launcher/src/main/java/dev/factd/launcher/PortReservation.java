@@ -16,7 +16,7 @@ public final class PortReservation implements AutoCloseable {
     this.basePort = basePort;
     lock = PortBlock.lockSelection(basePort);
     try {
-      PortBlock.reserve(basePort, nodeCount).close();
+      PortBlock.checkFree(basePort, nodeCount);
     } catch (IOException e) {
       lock.close();
       throw e;

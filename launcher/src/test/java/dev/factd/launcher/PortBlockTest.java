@@ -34,7 +34,9 @@ class PortBlockTest {
             });
     Thread.ofPlatform().daemon().start(spawner);
     while (!spawner.isDone()) {
-      PortBlock.reserveAny(3).close();
+      try (PortReservation reservation = PortReservation.reserveAny(3)) {
+        PortBlock.reserve(reservation.getBasePort(), 3).close();
+      }
     }
     assertThat(spawner.state()).isEqualTo(Future.State.SUCCESS);
   }

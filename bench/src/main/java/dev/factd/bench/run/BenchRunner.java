@@ -18,14 +18,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 
 /** Runs a workload from the start of the cluster to the report, on the calling thread. */
 public final class BenchRunner {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   /** The checker keeps one bit for each subscriber. */
   private static final int MAX_SUBSCRIBER_COUNT = 64;
@@ -126,7 +124,6 @@ public final class BenchRunner {
             node.getId(), node.getProcess().getPid(), node.getEndpoint(), node.getLogFile());
         node.setDelayMillis(run.getOptions().peerDelayMillis);
       }
-      run.getCluster().waitUntilReady(START_TIMEOUT);
       var _ = run.startThread("bench-nodes", _ -> run.getFaults().watchNodes());
     }
     ClusterProgress progress = run.getMonitor().waitUntil("start", ClusterProgress::hasAllLeaders);

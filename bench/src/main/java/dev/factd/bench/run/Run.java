@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * and is interrupted when a thread from {@link #startThread} fails.
  */
 public final class Run implements MeasuredRun, AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
   /** The history's clock id of the coordinator and of local participants. */
   public static final long COORDINATOR_CLOCK_ID = 0;
 
@@ -59,7 +63,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
 
   /** Starts the nodes, unless the options name endpoints. */
   Run(Workload workload, BenchOptions options, Path directory, PrintWriter progress)
-      throws IOException {
+      throws IOException, InterruptedException, TimeoutException {
     this.workload = workload;
     this.options = options;
     this.directory = directory;
@@ -78,7 +82,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
       monitor = new ClusterMonitor(this);
       resources.register(monitor::close);
       faults = new Faults(this);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | TimeoutException | RuntimeException e) {
       resources.close();
       throw e;
     }
@@ -254,13 +258,13 @@ public final class Run implements MeasuredRun, AutoCloseable {
     }
   }
 
-  private LocalCluster startCluster() throws IOException {
+  private LocalCluster startCluster() throws IOException, InterruptedException, TimeoutException {
     LocalCluster started =
         LocalCluster.builder(directory)
             .setNodeCount(workload.cluster().nodeCount())
             .addServerArguments("--replicas", Integer.toString(workload.cluster().replicaCount()))
             .addServerArguments(options.serverArguments.toArray(String[]::new))
-            .start();
+            .startAndWait(START_TIMEOUT);
     resources.register(started::close);
     return started;
   }

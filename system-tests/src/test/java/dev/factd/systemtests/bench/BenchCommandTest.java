@@ -112,9 +112,13 @@ class BenchCommandTest {
     JsonNode report =
         runSuccessfully(Files.writeString(directory.resolve("workload.json"), workload.toString()));
 
-    assertThat(report.at("/storms/0/recovery_ms").asDouble()).isGreaterThan(500);
+    // Each fault ends at least 2 s after its storm is due. ack_ms counts from that time, and
+    // recovery_ms from the actual send, which a busy host delays.
+    for (JsonNode storm : List.of(report.at("/storms/0"), report.at("/storms/2"))) {
+      assertThat(storm.get("ack_ms").asDouble() + storm.get("recovery_ms").asDouble())
+          .isGreaterThan(1500);
+    }
     assertThat(report.at("/storms/1/ack_ms").asDouble()).isGreaterThan(300);
-    assertThat(report.at("/storms/2/recovery_ms").asDouble()).isGreaterThan(500);
     assertThat(report.get("faults").findValuesAsText("type"))
         .containsExactly("isolate_workers", "slow_node", "slow_node");
   }
@@ -162,7 +166,9 @@ class BenchCommandTest {
   void separateCommandsHaveTheirHistoriesChecked(boolean checksOnWorkers) throws Exception {
     List<JavaProcess> participants = new ArrayList<>();
     try (PortReservation ports = PortReservation.reserveAny(1);
-        LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).start()) {
+        LocalCluster cluster =
+            LocalCluster.builder(directory.resolve("cluster"))
+                .startAndWait(Duration.ofMinutes(3))) {
       String address = "127.0.0.1:" + ports.getBasePort();
       for (String role : List.of("worker", "worker", "subscriber", "subscriber", "load")) {
         participants.add(
@@ -170,7 +176,6 @@ class BenchCommandTest {
                 .addArguments("bench", "join", role, "--coordinator", address)
                 .start());
       }
-      cluster.waitUntilReady(Duration.ofMinutes(3));
       String endpoints = "--endpoints=" + String.join(",", cluster.getEndpoints());
 
       JsonNode report =

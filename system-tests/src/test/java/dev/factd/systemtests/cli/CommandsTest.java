@@ -34,7 +34,7 @@ class CommandsTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = LocalCluster.builder(directory.resolve("cluster")).start();
+    cluster = LocalCluster.builder(directory.resolve("cluster")).startAndWait(TIMEOUT);
     cluster.waitUntilBalanced(TIMEOUT);
     endpoints = String.join(",", cluster.getEndpoints());
     worker =

@@ -22,7 +22,7 @@ final class Shell implements AutoCloseable {
       """
       set -euo pipefail
       clean_up() {
-        kill $(jobs -p) 2>/dev/null || true
+        kill $(jobs -pr) 2>/dev/null || true
         # A node still writes to its data directory while it hands over its leaderships.
         wait
         find "$TEST_DIRECTORY" -name cluster.json | while read -r settings; do

@@ -39,7 +39,8 @@ class ClusterIdentityTest {
 
   @Test
   void clusterThatIsFoundedAgainRefusesOldNodesAndClients() throws Exception {
-    try (LocalCluster cluster = LocalCluster.builder(directory).setNodeCount(1).start();
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory).setNodeCount(1).startAndWait(TIMEOUT);
         FactdClient oldClient = connectPinned(cluster.getNode(0))) {
       LocalNode founder = cluster.getNode(0);
       LocalNode survivor = cluster.startNewNode();

@@ -33,13 +33,15 @@ class MembershipTest {
       FactdClient client = load.getClient();
       LocalNode deadFounder = cluster.getNode(2);
       deadFounder.kill();
+      Topology balanced = Topology.getDefaultInstance();
       for (int founderId : List.of(2, 0, 1)) {
         cluster.getNode(founderId).markRemoved();
         client.replaceNode(founderId, cluster.startNewNode().getNodeInfo());
-        waitUntilBalanced(client, topology -> !listNodeIds(topology).contains(founderId));
+        balanced =
+            waitUntilBalanced(client, topology -> !listNodeIds(topology).contains(founderId));
         load.waitForNextRound();
       }
-      assertThat(client.getTopology().getRootVotersList()).containsExactlyInAnyOrder(3, 4, 5);
+      assertThat(balanced.getRootVotersList()).containsExactlyInAnyOrder(3, 4, 5);
       for (int founderId : List.of(0, 1)) {
         assertHasLeft(cluster.getNode(founderId));
       }
@@ -65,8 +67,8 @@ class MembershipTest {
         CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
       FactdClient client = load.getClient();
       cluster.getNode(0).kill();
-      waitUntilBalanced(client, topology -> countReplicas(topology, 0) == 0);
-      assertThat(client.getTopology().getRootVotersList()).containsExactlyInAnyOrder(1, 2, 3);
+      Topology balanced = waitUntilBalanced(client, topology -> countReplicas(topology, 0) == 0);
+      assertThat(balanced.getRootVotersList()).containsExactlyInAnyOrder(1, 2, 3);
 
       cluster.getNode(1).pause();
       load.waitForNextRound();
@@ -126,9 +128,14 @@ class MembershipTest {
 
       runFactd("split", endpoints, "--timeout=2m").assertStatus(0);
 
-      Topology topology = load.getClient().getTopology();
-      assertThat(topology.getShardsCount()).isEqualTo(8);
-      assertThat(countReplicas(topology, 3)).isEqualTo(6);
+      // The command has seen the end on one node. The others may still lag.
+      assertThat(cluster.getEndpoints())
+          .map(MembershipTest::fetchTopology)
+          .anySatisfy(
+              topology -> {
+                assertThat(topology.getShardsCount()).isEqualTo(8);
+                assertThat(countReplicas(topology, 3)).isEqualTo(6);
+              });
       load.waitForNextRound();
       cluster.getNodes().forEach(LocalNode::kill);
       cluster.getNode(3).wipe();
@@ -166,8 +173,16 @@ class MembershipTest {
         .startAndWait(TIMEOUT);
   }
 
-  private static void waitUntilBalanced(FactdClient client, Predicate<Topology> condition) {
-    await()
+  private static Topology fetchTopology(String endpoint) {
+    try (FactdClient client =
+        FactdClient.connect(ClientOptions.of(endpoint).withPinned(true).withTimeout(TIMEOUT))) {
+      return client.getTopology();
+    }
+  }
+
+  /** Returns the topology that met the condition. A second call might reach a node that lags. */
+  private static Topology waitUntilBalanced(FactdClient client, Predicate<Topology> condition) {
+    return await()
         .atMost(TIMEOUT)
         .until(client::getTopology, condition.and(topology -> !topology.getIsRebalancing()));
   }

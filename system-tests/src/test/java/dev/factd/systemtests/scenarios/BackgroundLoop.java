@@ -34,6 +34,9 @@ final class BackgroundLoop implements AutoCloseable {
   public void close() {
     isStopping = true;
     Uninterruptibles.joinUninterruptibly(thread);
+    if (failure instanceof UnplannedElectionException election) {
+      throw election;
+    }
     if (failure != null) {
       throw new AssertionError("A background step failed", failure);
     }

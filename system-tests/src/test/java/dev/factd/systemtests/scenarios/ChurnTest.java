@@ -28,6 +28,8 @@ import java.util.concurrent.atomic.AtomicLong;
 class ChurnTest extends SharedClusterTestBase {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
   private static final Duration COMPUTE_TIME = Duration.ofMillis(200);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+  private static final Duration PERIOD = Duration.ofSeconds(10);
 
   @ConcurrentTest
   void slowDependentsBecomeValidThroughoutOneMinuteOfChurn() throws Exception {
@@ -38,10 +40,17 @@ class ChurnTest extends SharedClusterTestBase {
     try (Worker _ = cluster.buildWorker().slots(20).register("churn", function).start()) {
       cluster.waitForValues(keys, 0);
       try (BackgroundLoop _ = new BackgroundLoop(WRITE_INTERVAL, churn::submitWrite);
-          BackgroundLoop _ = new BackgroundLoop(Duration.ofMillis(5), churn::checkLookups)) {
+          BackgroundLoop _ = new BackgroundLoop(CHECK_INTERVAL, churn::checkLookups)) {
         for (int period = 0; period < 6; period++) {
           long periodStartRate = churn.submittedRate.get();
-          Thread.sleep(Duration.ofSeconds(10));
+          long periodEndCheckCount = churn.checkCount.get() + PERIOD.dividedBy(CHECK_INTERVAL);
+          Thread.sleep(PERIOD);
+          // A period lasts longer only while the host runs the lookups below their nominal rate.
+          waitUntil(
+              "the period has ended",
+              () ->
+                  churn.getOldestValidRate() > periodStartRate
+                      || churn.checkCount.get() >= periodEndCheckCount);
           assertThat(churn.getOldestValidRate())
               .as("the rate that every fact has reached in period %s", period)
               .isGreaterThan(periodStartRate);
@@ -67,7 +76,7 @@ class ChurnTest extends SharedClusterTestBase {
     try (Worker _ = cluster.buildWorker().register("chain", function).start()) {
       cluster.waitForValues(keys, 0);
       try (BackgroundLoop _ = new BackgroundLoop(WRITE_INTERVAL, churn::submitWrite);
-          BackgroundLoop _ = new BackgroundLoop(Duration.ofMillis(5), churn::checkLookups)) {
+          BackgroundLoop _ = new BackgroundLoop(CHECK_INTERVAL, churn::checkLookups)) {
         for (int round = 0; round < 4; round++) {
           long roundStartRate = churn.submittedRate.get();
           waitUntil("the last fact is VALID", () -> churn.getOldestValidRate() > roundStartRate);
@@ -88,6 +97,7 @@ class ChurnTest extends SharedClusterTestBase {
   /** Writes increasing rates, and checks lookups of facts whose value is the rate. Thread-safe. */
   private final class Churn {
     final AtomicLong submittedRate = new AtomicLong();
+    final AtomicLong checkCount = new AtomicLong();
     private final AtomicLong acknowledgedRate = new AtomicLong();
     private final Queue<CompletableFuture<?>> writes = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> validRates = new ConcurrentHashMap<>();
@@ -121,6 +131,7 @@ class ChurnTest extends SharedClusterTestBase {
           }
         }
       }
+      checkCount.incrementAndGet();
     }
 
     long getOldestValidRate() {

@@ -8,6 +8,8 @@ import static dev.factd.protocol.ResultKind.RESULT_KIND_COMMIT;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_FAIL;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_RELEASE;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_RENEW;
+import static dev.factd.systemtests.scenarios.Elections.requireSameTerms;
+import static dev.factd.systemtests.scenarios.Elections.runInOneTerm;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
@@ -17,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
 import dev.factd.systemtests.scenarios.ManualWorker.Claim;
 import dev.factd.worker.Worker;
 import java.io.IOException;
@@ -31,69 +34,92 @@ class LeaseExpiryTest extends SharedClusterTestBase {
 
   @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseAndKeepsNewerLease() throws Exception {
-    NoticeRecorder notices = new NoticeRecorder();
-    try (NoticeConsumer _ = defineQuote("taken", notices);
-        ManualWorker first = new ManualWorker(cluster, "taken");
-        ManualWorker second = new ManualWorker(cluster, "taken")) {
-      Claim expired = first.claimLease();
-      assertThat(first.readEvidence(expired, "taken/rate")).isEqualTo(1);
-      first.pauseHeartbeats();
-      Thread.sleep(PAUSE);
-      // With two workers, 500 ms without a heartbeat revoke a lease, so this one is held briefly.
-      Claim newer = second.claimLease();
+    runInOneTerm(
+        "taken",
+        name -> {
+          NoticeRecorder notices = new NoticeRecorder();
+          try (NoticeConsumer _ = defineQuote(name, notices);
+              ManualWorker first = new ManualWorker(cluster, name);
+              ManualWorker second = new ManualWorker(cluster, name)) {
+            Claim expired = first.claimLease();
+            assertThat(first.readEvidence(expired, name + "/rate")).isEqualTo(1);
+            first.pauseHeartbeats();
+            Thread.sleep(PAUSE);
+            Claim newer = second.claimLease();
 
-      assertThat(sendEveryResult(first, expired))
-          .isSubsetOf(OUTCOME_TOKEN_SUPERSEDED, OUTCOME_LEASE_EXPIRED);
-      assertUncommitted("taken/quote");
-      assertThat(second.sendResult(newer, RESULT_KIND_RENEW, 0)).isEqualTo(OUTCOME_ACCEPTED);
-      commitOnlyVersion(second, newer, "taken", notices);
-    }
+            assertEveryResultRejected(
+                first, expired, OUTCOME_TOKEN_SUPERSEDED, OUTCOME_LEASE_EXPIRED);
+            assertUncommitted(name + "/quote");
+            assertThat(second.sendResult(newer, RESULT_KIND_RENEW, 0)).isEqualTo(OUTCOME_ACCEPTED);
+            commitOnlyVersion(second, newer, name, notices);
+          }
+        });
   }
 
   @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseWithoutNewerLease() throws Exception {
-    NoticeRecorder notices = new NoticeRecorder();
-    try (NoticeConsumer _ = defineQuote("expired", notices);
-        ManualWorker worker = new ManualWorker(cluster, "expired")) {
-      Claim expired = worker.claimLease();
-      assertThat(worker.readEvidence(expired, "expired/rate")).isEqualTo(1);
-      worker.pauseHeartbeats();
-      Thread.sleep(PAUSE);
+    runInOneTerm(
+        "expired",
+        name -> {
+          NoticeRecorder notices = new NoticeRecorder();
+          try (NoticeConsumer _ = defineQuote(name, notices);
+              ManualWorker worker = new ManualWorker(cluster, name)) {
+            Claim expired = worker.claimLease();
+            assertThat(worker.readEvidence(expired, name + "/rate")).isEqualTo(1);
+            worker.pauseHeartbeats();
+            Thread.sleep(PAUSE);
 
-      assertThat(sendEveryResult(worker, expired)).containsOnly(OUTCOME_LEASE_EXPIRED);
-      assertUncommitted("expired/quote");
-      commitOnlyVersion(worker, worker.claimLease(), "expired", notices);
-    }
+            assertEveryResultRejected(worker, expired, OUTCOME_LEASE_EXPIRED);
+            assertUncommitted(name + "/quote");
+            commitOnlyVersion(worker, worker.claimLease(), name, notices);
+          }
+        });
   }
 
   @ConcurrentTest
   void rejectsCommitOfPausedProcessAfterAnotherWorkerCommitted(@TempDir Path directory)
       throws Exception {
-    NoticeRecorder notices = new NoticeRecorder();
-    try (NoticeConsumer _ = defineQuote("replaced", notices);
-        JavaProcess paused = startPausedWorker(directory, "replaced");
-        Worker _ =
-            cluster.buildWorker().register("replaced", copyEvidence("replaced/rate")).start()) {
-      Thread.sleep(PAUSE);
-      long version = cluster.waitForValue("replaced/quote", 1);
+    runInOneTerm(
+        "replaced",
+        name -> {
+          NoticeRecorder notices = new NoticeRecorder();
+          int shard = cluster.getShard(name + "/quote");
+          long term = cluster.getLeaderTerm(shard);
+          try (NoticeConsumer _ = defineQuote(name, notices);
+              JavaProcess paused = startPausedWorker(directory, name);
+              Worker _ =
+                  cluster.buildWorker().register(name, copyEvidence(name + "/rate")).start()) {
+            Thread.sleep(PAUSE);
+            long version = cluster.waitForValue(name + "/quote", 1);
 
-      assertThat(resumeWorker(paused))
-          .containsPattern("first run: COMMIT OUTCOME_(TOKEN_SUPERSEDED|LEASE_EXPIRED)");
-      assertThat(cluster.waitForValue("replaced/quote", 1)).isEqualTo(version);
-      notices.assertOnlyVersion("replaced/quote", version);
-    }
+            String log = resumeWorker(paused);
+            assertThat(cluster.waitForValue(name + "/quote", 1)).isEqualTo(version);
+            notices.assertOnlyVersion(name + "/quote", version);
+            requireSameTerms(term, cluster.getLeaderTerm(shard));
+            assertThat(log)
+                .containsPattern("first run: COMMIT OUTCOME_(TOKEN_SUPERSEDED|LEASE_EXPIRED)");
+          }
+        });
   }
 
   @ConcurrentTest
   void rejectsCommitOfPausedProcessByExpiryAlone(@TempDir Path directory) throws Exception {
-    NoticeRecorder notices = new NoticeRecorder();
-    try (NoticeConsumer _ = defineQuote("alone", notices);
-        JavaProcess paused = startPausedWorker(directory, "alone")) {
-      Thread.sleep(PAUSE);
+    runInOneTerm(
+        "alone",
+        name -> {
+          NoticeRecorder notices = new NoticeRecorder();
+          int shard = cluster.getShard(name + "/quote");
+          long term = cluster.getLeaderTerm(shard);
+          try (NoticeConsumer _ = defineQuote(name, notices);
+              JavaProcess paused = startPausedWorker(directory, name)) {
+            Thread.sleep(PAUSE);
 
-      assertThat(resumeWorker(paused)).contains("first run: COMMIT OUTCOME_LEASE_EXPIRED");
-      notices.assertOnlyVersion("alone/quote", cluster.waitForValue("alone/quote", 1));
-    }
+            String log = resumeWorker(paused);
+            notices.assertOnlyVersion(name + "/quote", cluster.waitForValue(name + "/quote", 1));
+            requireSameTerms(term, cluster.getLeaderTerm(shard));
+            assertThat(log).contains("first run: COMMIT OUTCOME_LEASE_EXPIRED");
+          }
+        });
   }
 
   private NoticeConsumer defineQuote(String name, NoticeRecorder notices) {
@@ -102,13 +128,14 @@ class LeaseExpiryTest extends SharedClusterTestBase {
     return notices.subscribe(client, name + "/");
   }
 
-  private static List<Outcome> sendEveryResult(ManualWorker worker, Claim claim)
-      throws InterruptedException {
-    return List.of(
-        worker.sendResult(claim, RESULT_KIND_RENEW, -1),
-        worker.sendResult(claim, RESULT_KIND_RELEASE, -1),
-        worker.sendResult(claim, RESULT_KIND_FAIL, -1),
-        worker.sendResult(claim, RESULT_KIND_COMMIT, -1));
+  private static void assertEveryResultRejected(
+      ManualWorker worker, Claim claim, Outcome... expectedOutcomes) throws InterruptedException {
+    for (ResultKind kind :
+        List.of(RESULT_KIND_RENEW, RESULT_KIND_RELEASE, RESULT_KIND_FAIL, RESULT_KIND_COMMIT)) {
+      assertThat(worker.sendResult(claim, kind, -1))
+          .as(kind.name())
+          .isIn(List.of(expectedOutcomes));
+    }
   }
 
   private void assertUncommitted(String key) {
@@ -128,7 +155,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
   private JavaProcess startPausedWorker(Path directory, String name) throws IOException {
     String endpoints = String.join(",", cluster.getProcesses().getEndpoints());
     JavaProcess process =
-        JavaProcess.builder(BlockingWorkerMain.class.getName(), directory.resolve("worker.log"))
+        JavaProcess.builder(BlockingWorkerMain.class.getName(), directory.resolve(name + ".log"))
             .addArguments(endpoints, name, name + "/rate")
             .start();
     waitUntilAsserted(() -> assertThat(process.readLogTail()).contains("computing"));
@@ -141,6 +168,8 @@ class LeaseExpiryTest extends SharedClusterTestBase {
     process.getStandardInput().close();
     process.resume();
     waitUntilAsserted(() -> assertThat(process.readLogTail()).containsPattern("first run: .*\n"));
-    return process.readLogTail();
+    String log = process.readLogTail();
+    assertThat(log).doesNotContain("OUTCOME_ACCEPTED");
+    return log;
   }
 }

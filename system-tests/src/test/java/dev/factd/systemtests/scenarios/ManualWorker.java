@@ -1,6 +1,7 @@
 package dev.factd.systemtests.scenarios;
 
 import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
+import static dev.factd.systemtests.scenarios.Elections.requireSameTerms;
 import static dev.factd.systemtests.scenarios.Fixtures.decodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.takeNext;
@@ -29,12 +30,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * A worker on raw Work streams whose test decides every claim, read and result. Its leases last 10
- * s. One test thread uses it; heartbeats have their own thread.
+ * s. A rejection after its term has ended throws {@link UnplannedElectionException}. One test
+ * thread uses it; heartbeats have their own thread.
  */
 final class ManualWorker implements AutoCloseable {
   /** A lease and the stream that it arrived on. */
   record Claim(int nodeId, int shard, long term, Lease lease) {}
 
+  private final TestCluster cluster;
   private final Channels channels;
   private final List<StreamObserver<WorkRequest>> streams = new ArrayList<>();
   private final BlockingQueue<Claim> claims = new LinkedBlockingQueue<>();
@@ -44,6 +47,7 @@ final class ManualWorker implements AutoCloseable {
   private volatile boolean isPaused;
 
   ManualWorker(TestCluster cluster, String function) {
+    this.cluster = cluster;
     channels = new Channels(cluster);
     for (ManagedChannel channel : channels.getAll()) {
       streams.add(FactdGrpc.newStub(channel).work(new ResponseObserver(streams.size())));
@@ -83,7 +87,7 @@ final class ManualWorker implements AutoCloseable {
         .addKeys(InputKey.newBuilder().setKey(key));
     sendRequest(claim.nodeId(), request);
     ReadResponse response = takeNext(reads);
-    assertThat(response.getOutcome()).isEqualTo(OUTCOME_ACCEPTED);
+    assertThat(checkTerm(claim, response.getOutcome())).isEqualTo(OUTCOME_ACCEPTED);
     return decodeNumber(response.getInputs(0).getValue());
   }
 
@@ -101,7 +105,15 @@ final class ManualWorker implements AutoCloseable {
         .addResults(
             result.setCounter(claim.lease().getCounter()).setFactId(claim.lease().getFactId()));
     sendRequest(claim.nodeId(), request);
-    return takeNext(outcomes).getOutcomes(0);
+    return checkTerm(claim, takeNext(outcomes).getOutcomes(0));
+  }
+
+  /** An acceptance always reaches the test's assertions, since no election justifies one. */
+  private Outcome checkTerm(Claim claim, Outcome outcome) {
+    if (outcome != OUTCOME_ACCEPTED) {
+      requireSameTerms(claim.term(), cluster.getLeaderTerm(claim.shard()));
+    }
+    return outcome;
   }
 
   @Override

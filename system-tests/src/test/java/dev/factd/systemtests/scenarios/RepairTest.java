@@ -7,6 +7,7 @@ import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
 import static dev.factd.protocol.Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
 import static dev.factd.protocol.RepairState.REPAIR_STATE_BACKOFF;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_COMMIT;
+import static dev.factd.systemtests.scenarios.Elections.runInOneTerm;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
@@ -39,23 +40,28 @@ import org.junit.jupiter.api.io.TempDir;
 class RepairTest extends SharedClusterTestBase {
   @ConcurrentTest
   void rejectsFirstCommitWhoseInputChangedDuringComputation() throws Exception {
-    client.put("lost/rate", encodeNumber(1));
-    client.define(createDefinition("lost/quote", "lost"));
-    NoticeRecorder notices = new NoticeRecorder();
-    try (NoticeConsumer _ = notices.subscribe(client, "lost/");
-        ManualWorker worker = new ManualWorker(cluster, "lost")) {
-      Claim first = worker.claimLease();
-      assertThat(worker.readEvidence(first, "lost/rate")).isEqualTo(1);
-      client.put("lost/rate", encodeNumber(2));
-      assertThat(worker.sendResult(first, RESULT_KIND_COMMIT, 1))
-          .isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
-      cluster.assertStatusOnEveryNode("lost/quote", FACT_STATUS_STALE);
+    runInOneTerm(
+        "lost",
+        name -> {
+          client.put(name + "/rate", encodeNumber(1));
+          client.define(createDefinition(name + "/quote", name));
+          NoticeRecorder notices = new NoticeRecorder();
+          try (NoticeConsumer _ = notices.subscribe(client, name + "/");
+              ManualWorker worker = new ManualWorker(cluster, name)) {
+            Claim first = worker.claimLease();
+            assertThat(worker.readEvidence(first, name + "/rate")).isEqualTo(1);
+            client.put(name + "/rate", encodeNumber(2));
+            assertThat(worker.sendResult(first, RESULT_KIND_COMMIT, 1))
+                .isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
+            cluster.assertStatusOnEveryNode(name + "/quote", FACT_STATUS_STALE);
 
-      Claim second = worker.claimLease();
-      assertThat(worker.readEvidence(second, "lost/rate")).isEqualTo(2);
-      assertThat(worker.sendResult(second, RESULT_KIND_COMMIT, 2)).isEqualTo(OUTCOME_ACCEPTED);
-      notices.assertOnlyVersion("lost/quote", cluster.waitForValue("lost/quote", 2));
-    }
+            Claim second = worker.claimLease();
+            assertThat(worker.readEvidence(second, name + "/rate")).isEqualTo(2);
+            assertThat(worker.sendResult(second, RESULT_KIND_COMMIT, 2))
+                .isEqualTo(OUTCOME_ACCEPTED);
+            notices.assertOnlyVersion(name + "/quote", cluster.waitForValue(name + "/quote", 2));
+          }
+        });
   }
 
   @ConcurrentTest

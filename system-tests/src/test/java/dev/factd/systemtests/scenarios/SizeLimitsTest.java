@@ -5,6 +5,7 @@ import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
 import static dev.factd.protocol.KeyKind.KEY_KIND_FACT;
 import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_FAIL;
+import static dev.factd.systemtests.scenarios.Elections.runInOneTerm;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
@@ -142,14 +143,18 @@ class SizeLimitsTest extends SharedClusterTestBase {
   }
 
   @Test
-  void serverTruncatesFailureMessage() throws InterruptedException {
-    client.define(createDefinition("manual", "manual"));
-    Result.Builder failure =
-        Result.newBuilder().setKind(RESULT_KIND_FAIL).setFailureMessage("x".repeat(2001));
-    try (ManualWorker worker = new ManualWorker(cluster, "manual")) {
-      assertThat(worker.sendResult(worker.claimLease(), failure)).isEqualTo(OUTCOME_ACCEPTED);
-      assertThat(waitForFailureMessage("manual")).isEqualTo("x".repeat(1997) + "...");
-    }
+  void serverTruncatesFailureMessage() throws Exception {
+    runInOneTerm(
+        "manual",
+        name -> {
+          client.define(createDefinition(name, name));
+          Result.Builder failure =
+              Result.newBuilder().setKind(RESULT_KIND_FAIL).setFailureMessage("x".repeat(2001));
+          try (ManualWorker worker = new ManualWorker(cluster, name)) {
+            assertThat(worker.sendResult(worker.claimLease(), failure)).isEqualTo(OUTCOME_ACCEPTED);
+            assertThat(waitForFailureMessage(name)).isEqualTo("x".repeat(1997) + "...");
+          }
+        });
   }
 
   @Test

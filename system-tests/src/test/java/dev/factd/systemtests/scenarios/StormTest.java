@@ -5,6 +5,8 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_COMMIT;
 import static dev.factd.protocol.ResultKind.RESULT_KIND_RENEW;
+import static dev.factd.systemtests.scenarios.Elections.requireSameTerms;
+import static dev.factd.systemtests.scenarios.Elections.runInOneTerm;
 import static dev.factd.systemtests.scenarios.Fixtures.copyEvidence;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinition;
 import static dev.factd.systemtests.scenarios.Fixtures.createDefinitions;
@@ -26,7 +28,7 @@ import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
-import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +37,6 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 class StormTest extends SharedClusterTestBase {
   private static final int WORKER_COUNT = 4;
   private static final int SLOTS_PER_WORKER = 100;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
 
   @Test
   void stormOf250000FactsBlocksNoRequestAndCommitsEachFactOnce() throws Exception {
@@ -53,24 +55,35 @@ class StormTest extends SharedClusterTestBase {
         cluster.buildWorker().register("unrelated", copyEvidence("unrelated/rate")).start()) {
       cluster.waitForValue("unrelated/quote", 7);
     }
-    client.define(createDefinition("renewed/quote", "renewed"));
-    try (Storm storm = new Storm("wide", 250_000, copyEvidence("wide/rate"));
-        ManualWorker worker = new ManualWorker(cluster, "renewed");
+    try (Storm storm = new Storm("wide", 250_000, copyEvidence("wide/rate"))) {
+      storm.repairAll();
+      runInOneTerm("renewed", name -> checkOtherRequestsDuringStorm(storm, name));
+    }
+  }
+
+  private void checkOtherRequestsDuringStorm(Storm storm, String name) throws Exception {
+    client.define(createDefinition(name + "/quote", name));
+    cluster.waitUntilBalanced();
+    try (ManualWorker worker = new ManualWorker(cluster, name);
         Channels channels = new Channels(cluster)) {
-      storm.repairAll(1);
       List<Long> terms = getTerms();
       Claim claim = worker.claimLease();
-      ThrowingRunnable checkOtherRequests =
-          () -> {
-            cluster.assertStatusOnEveryNode("unrelated/quote", FACT_STATUS_VALID);
-            assertThat(worker.sendResult(claim, RESULT_KIND_RENEW, 0)).isEqualTo(OUTCOME_ACCEPTED);
-            channels.getAll().forEach(StormTest::assertServing);
-          };
-      try (BackgroundLoop _ = new BackgroundLoop(Duration.ofMillis(10), checkOtherRequests)) {
-        storm.repairAll(2);
+      try (BackgroundLoop _ =
+              new BackgroundLoop(
+                  CHECK_INTERVAL,
+                  () -> cluster.assertStatusOnEveryNode("unrelated/quote", FACT_STATUS_VALID));
+          BackgroundLoop _ =
+              new BackgroundLoop(
+                  CHECK_INTERVAL,
+                  () -> {
+                    assertThat(worker.sendResult(claim, RESULT_KIND_RENEW, 0))
+                        .isEqualTo(OUTCOME_ACCEPTED);
+                    channels.getAll().forEach(channel -> assertServing(channel, terms));
+                  })) {
+        storm.repairAll();
       }
       assertThat(worker.sendResult(claim, RESULT_KIND_COMMIT, 0)).isEqualTo(OUTCOME_ACCEPTED);
-      assertThat(getTerms()).isEqualTo(terms);
+      requireSameTerms(terms, getTerms());
     }
   }
 
@@ -92,17 +105,20 @@ class StormTest extends SharedClusterTestBase {
           return encodeNumber(Math.min(decodeNumber(inputs.get(0)), decodeNumber(inputs.get(1))));
         };
     try (Storm storm = new Storm("levels", 3 * levelSize, function)) {
-      storm.repairAll(1);
-      storm.repairAll(2);
+      storm.repairAll();
+      storm.repairAll();
     }
   }
 
-  private static void assertServing(ManagedChannel channel) {
-    assertThat(
-            HealthGrpc.newBlockingStub(channel)
-                .check(HealthCheckRequest.getDefaultInstance())
-                .getStatus())
-        .isEqualTo(HealthCheckResponse.ServingStatus.SERVING);
+  private void assertServing(ManagedChannel channel, List<Long> terms) {
+    ServingStatus status =
+        HealthGrpc.newBlockingStub(channel)
+            .check(HealthCheckRequest.getDefaultInstance())
+            .getStatus();
+    if (status != ServingStatus.SERVING) {
+      requireSameTerms(terms, getTerms());
+    }
+    assertThat(status).isEqualTo(ServingStatus.SERVING);
   }
 
   /** Returns the Raft term of every replica of every group. */
@@ -134,9 +150,10 @@ class StormTest extends SharedClusterTestBase {
       }
     }
 
-    /** Rate 1 is the initial load. Each later rate adds exactly one commit to each fact. */
-    void repairAll(int rate) {
-      try (BackgroundLoop _ = new BackgroundLoop(Duration.ofMillis(10), this::checkLookups)) {
+    /** The first call is the initial load. Each later one adds exactly one commit to each fact. */
+    void repairAll() {
+      long rate = acknowledgedRate.get() + 1;
+      try (BackgroundLoop _ = new BackgroundLoop(CHECK_INTERVAL, this::checkLookups)) {
         if (rate > 1) {
           client.put(name + "/rate", encodeNumber(rate));
         }

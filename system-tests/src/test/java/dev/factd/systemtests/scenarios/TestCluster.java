@@ -6,6 +6,7 @@ import static dev.factd.systemtests.scenarios.Fixtures.decodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitForResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -16,10 +17,10 @@ import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Slots;
 import dev.factd.protocol.SubscriptionStatus;
-import dev.factd.protocol.Topology;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.Worker;
 import java.io.IOException;
@@ -27,12 +28,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A ready cluster of node processes, with a routing client and pinned clients. Thread-safe. */
 final class TestCluster implements AutoCloseable {
+  private record Replica(LocalNode node, ReplicaStatus status) {}
+
   private final LocalCluster processes;
   private final FactdClient client;
   private final List<FactdClient> pinnedClients;
@@ -55,7 +59,7 @@ final class TestCluster implements AutoCloseable {
                 .setHttpEnabled(true)
                 .setNodeCount(nodeCount)
                 .addServerArguments(serverArguments)
-                .start());
+                .startAndWait(TIMEOUT));
     try {
       cluster.waitUntilBalanced();
       return cluster;
@@ -91,10 +95,39 @@ final class TestCluster implements AutoCloseable {
     return Worker.builder(getOptions()).slots(4);
   }
 
+  /** Waits until the shard of {@code factKey} has a leader, and returns it. */
   LocalNode getShardLeader(String factKey) {
-    Topology topology = client.getTopology();
-    int shard = Slots.getShard(factKey.getBytes(UTF_8), topology.getShardsCount());
-    return processes.getNode(topology.getShards(shard).getLeader());
+    return waitForLeader(getShard(factKey)).node();
+  }
+
+  int getShard(String factKey) {
+    return Slots.getShard(factKey.getBytes(UTF_8), client.getTopology().getShardsCount());
+  }
+
+  /** Waits until {@code shard} has a leader, and returns its term. */
+  long getLeaderTerm(int shard) {
+    return waitForLeader(shard).status().getTerm();
+  }
+
+  /** Asks the replicas themselves, because a node's topology may name an old leader or none. */
+  private Replica waitForLeader(int shard) {
+    return waitForResult(
+            () ->
+                processes.getNodes().stream()
+                    .flatMap(node -> fetchReplica(node, shard))
+                    .max(
+                        comparingLong((Replica replica) -> replica.status().getTerm())
+                            .thenComparing(replica -> replica.status().getIsLeader()))
+                    .filter(replica -> replica.status().getIsLeader()),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static Stream<Replica> fetchReplica(LocalNode node, int shard) {
+    return node.fetchStatus().stream()
+        .flatMap(status -> status.getShardsList().stream())
+        .filter(status -> status.getShard() == shard)
+        .map(status -> new Replica(node, status.getReplica()));
   }
 
   /** Returns the status of every replica of every shard. */
