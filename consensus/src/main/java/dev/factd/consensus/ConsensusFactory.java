@@ -34,7 +34,7 @@ public interface ConsensusFactory {
 
   /**
    * Declares that a group was created during this run of the node. No recovery flag concerns it,
-   * and its first replica here has forgotten nothing, so a majority of such replicas founds the
+   * and its first replica here has forgotten nothing, so a majority of such replicas can found the
    * group.
    */
   void markNewGroup(int groupId);

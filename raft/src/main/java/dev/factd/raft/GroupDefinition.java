@@ -10,4 +10,5 @@ record GroupDefinition(
     CommittedMembers knownMembers,
     int preferredLeader,
     StateMachine stateMachine,
-    Executor executor) {}
+    Executor executor,
+    boolean isNewGroup) {}

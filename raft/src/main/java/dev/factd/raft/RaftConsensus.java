@@ -124,13 +124,15 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     RaftGroup group =
         new RaftGroup(
             override == null ? groupContext : context.withOverride(override),
-            new GroupDefinition(groupId, knownMembers, preferredLeader, stateMachine, executor));
+            new GroupDefinition(
+                groupId,
+                knownMembers,
+                preferredLeader,
+                stateMachine,
+                executor,
+                neverOpenedGroupIds.remove(groupId)));
     groups.put(groupId, group);
-    boolean isFounder =
-        neverOpenedGroupIds.remove(groupId)
-            && override == null
-            && knownMembers.isFoundingVoter(context.nodeId());
-    group.start(previous == null ? deletion : previous.stop(false), isFounder);
+    group.start(previous == null ? deletion : previous.stop(false));
     return group;
   }
 

@@ -38,8 +38,8 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   /** Opens the replica once the previous replica of the same group has released its files. */
-  synchronized void start(CompletableFuture<?> predecessor, boolean isDiskCurrent) {
-    openReplica(predecessor, context, isDiskCurrent);
+  synchronized void start(CompletableFuture<?> predecessor) {
+    openReplica(predecessor, context, false);
   }
 
   private synchronized void openReplica(

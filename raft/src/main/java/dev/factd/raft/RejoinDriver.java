@@ -69,6 +69,8 @@ final class RejoinDriver implements Rejoin.Host {
     }
     if (isDiskCurrent) {
       rejoin.trustDisk();
+    } else if (definition.isNewGroup()) {
+      rejoin.markNewGroup();
     }
   }
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every founding voter stores a term before the group elects its first leader. From then on, a
  * voter with empty storage has lost its data, and a majority of such voters never forms a quorum.
- * Only voters that have run since the group was created need no query, and wait for no other.
+ * Only voters that have run since the group was created go on without a silent one.
  *
  * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
  * the entries that replaced its old configuration. So a replica whose log is older than the members
@@ -50,6 +50,12 @@ public final class Rejoin {
 
   /** The ticks for which a replica with a trusted disk collects replies. */
   static final int TRUST_TIMEOUT_TICKS = 40;
+
+  /**
+   * The ticks for which the voters of a new group wait for each other. One that is left out looks
+   * as if it had lost its disk, so it should be about to be demoted.
+   */
+  static final int FOUNDING_TIMEOUT_TICKS = 120;
 
   /** The replica and its network. No method calls back into {@link Rejoin}. */
   public interface Host {
@@ -93,6 +99,7 @@ public final class Rejoin {
   private @Nullable RecoveryLowerBound lowerBound;
   private boolean isEmpty;
   private boolean isRestored;
+  private boolean isNewGroup;
   private @Nullable LogPosition firstLeaderPosition;
 
   /**
@@ -130,10 +137,14 @@ public final class Rejoin {
     round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, Set.of()));
   }
 
-  /** Takes the disk as current, because this process has written it or the group is new. */
+  /** Takes the disk as current, because this process has written it. */
   public void trustDisk() {
-    host.adoptTerm(1);
     setLowerBound(newestState.membership());
+  }
+
+  /** Declares that the group is newer than this process, so this replica has forgotten nothing. */
+  public void markNewGroup() {
+    isNewGroup = knownMembers.isFoundingVoter(nodeId) && !override.isActive();
   }
 
   /** Advances timeouts and repeats queries. Call it at the start, and then at a fixed interval. */
@@ -143,6 +154,9 @@ public final class Rejoin {
       return;
     }
     if (++tickCount >= TRUST_TIMEOUT_TICKS && override.isDiskTrusted() && lowerBound == null) {
+      setLowerBound(newestState.membership(), round);
+    } else if (tickCount >= FOUNDING_TIMEOUT_TICKS && isNewGroup && lowerBound == null) {
+      host.adoptTerm(1);
       setLowerBound(newestState.membership(), round);
     } else if (++roundTickCount >= ROUND_TIMEOUT_TICKS && !isForced()) {
       handleRoundTimeout();

@@ -100,8 +100,8 @@ public final class SimulatedConsensus {
         replicas.put(address, replica);
         process.addCrashListener(() -> replicas.remove(address));
         openListener.accept(replica);
-        if (neverOpenedGroupIds.remove(groupId) && knownMembers.isFoundingVoter(nodeId)) {
-          replica.rejoin.trustDisk();
+        if (neverOpenedGroupIds.remove(groupId)) {
+          replica.rejoin.markNewGroup();
         }
         replica.start(preferredLeader == nodeId);
         return replica;

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MembershipStepFaultTest {
   private static final int OLD_NODE = 2;
   private static final int NEW_NODE = 3;
+  private static final int CHILD_GROUP = 2;
   private static final List<String> KEYS = List.of("a", "b", "c", "d");
 
   enum Operation {
@@ -110,6 +111,29 @@ class MembershipStepFaultTest {
       context.waitUntil(() -> isComplete(context, operation));
       assertServes(context);
       return true;
+    }
+  }
+
+  /** The founders must not leave out a node that only restarts, which would then look wiped. */
+  @SeededTest
+  void splitSurvivesALostDiskBesideANodeThatRestartsAtItsStart(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      KEYS.forEach(context::defineFact);
+      context.waitUntilReady(1);
+      context.runFor(500);
+      context.cluster.crashNode(1);
+      var _ = context.getApi(0).changeMembership(createRequest(Operation.SPLIT));
+      context.runFor(2_000);
+      assertThat(getNewestLayout(context).getShardsCount()).isEqualTo(2);
+      context.network.dropMessages((_, _, channel) -> channel == CHILD_GROUP);
+      context.cluster.startNode(1);
+      context.runFor(2_000);
+
+      context.restartWithDisk(2, new Disk());
+      context.healNetwork();
+
+      context.waitUntil(() -> isComplete(context, Operation.SPLIT));
+      assertServes(context);
     }
   }
 
