@@ -88,11 +88,19 @@ public final class NodeCommand {
 
     abstract Topology requestChange(FactdClient client);
 
+    /** Nothing moves to a node that has not joined, so the cluster would look balanced. */
+    boolean isAddedNode(int nodeId) {
+      return false;
+    }
+
     @Override
     protected final int execute(FactdClient client) throws InterruptedException {
       Topology accepted = requestChange(client);
       try {
         Poller poller = new Poller(null, this::printDiagnostic);
+        if (!isWaitSkipped) {
+          waitUntilReady(client, this::isAddedNode, poller);
+        }
         printNodes(client, isWaitSkipped ? accepted : waitUntilBalanced(client, accepted, poller));
       } catch (FactdException e) {
         throw new CommandException(
@@ -114,6 +122,11 @@ public final class NodeCommand {
     @Override
     Topology requestChange(FactdClient client) {
       return client.addNode(newNode.toNodeInfo());
+    }
+
+    @Override
+    boolean isAddedNode(int nodeId) {
+      return nodeId == newNode.node.getId();
     }
   }
 
@@ -143,6 +156,11 @@ public final class NodeCommand {
     @Override
     Topology requestChange(FactdClient client) {
       return client.replaceNode(nodeId, newNode.toNodeInfo());
+    }
+
+    @Override
+    boolean isAddedNode(int memberId) {
+      return memberId == newNode.node.getId();
     }
   }
 
@@ -185,11 +203,7 @@ public final class NodeCommand {
       Poller poller =
           new Poller(
               timeout == null ? null : startNanos + timeout.toNanos(), this::printDiagnostic);
-      for (List<Integer> unreadyIds = poller.callUntilAnswered(() -> listUnreadyNodes(client));
-          !unreadyIds.isEmpty();
-          unreadyIds = poller.callUntilAnswered(() -> listUnreadyNodes(client))) {
-        poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
-      }
+      waitUntilReady(client, _ -> true, poller);
       Topology balanced =
           waitUntilBalanced(client, poller.callUntilAnswered(client::getTopology), poller);
       printNodes(client, balanced);
@@ -228,6 +242,20 @@ public final class NodeCommand {
         progressSink.accept(progress);
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static void waitUntilReady(
+      FactdClient client, Predicate<Integer> isAwaited, Poller poller) throws InterruptedException {
+    while (true) {
+      List<Integer> unreadyIds =
+          poller.callUntilAnswered(() -> listUnreadyNodes(client)).stream()
+              .filter(isAwaited)
+              .toList();
+      if (unreadyIds.isEmpty()) {
+        return;
+      }
+      poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
     }
   }
 

@@ -164,6 +164,8 @@ public final class ServerOptions {
 
   @Option(
       names = "--insecure",
+      // Otherwise the flag would invert a default from the file or the environment.
+      fallbackValue = "true",
       description =
           "Permits listening beyond loopback, or serving secured data, without TLS and tokens.")
   public boolean isInsecure;
@@ -192,6 +194,7 @@ public final class ServerOptions {
 
   @Option(
       names = "--enable-fault-injection",
+      fallbackValue = "true",
       description = "For tests: injects the faults in <data directory>/../faults-<id>.properties.")
   public boolean isFaultInjectionEnabled;
 

@@ -15,6 +15,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.Message;
+import dev.factd.protocol.Put;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashSet;
@@ -82,6 +83,12 @@ final class ProtoJsonParser {
       String fieldPath = path + "." + property.getKey();
       JsonNode value = property.getValue();
       if (value.isNull()) {
+        // An empty value would replace the stored one.
+        if (builder instanceof Put.Builder
+            && property.getKey().equals("value")
+            && !object.hasNonNull("value" + ProtoJson.BASE64_SUFFIX)) {
+          throw createInvalidArgument(fieldPath + " is null; an empty value is \"\"");
+        }
         continue;
       }
       if (!assignedTargets.add(

@@ -143,6 +143,17 @@ final class ServerOptionsTest {
     assertThat(options.resolveBindAddress().isAnyLocalAddress()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void aBooleanFlagIsTrueWhateverItsDefault(String defaultValue) {
+    ServerOptions options =
+        parseOptions(
+            REQUIRED + formatNodes(1) + " --insecure --enable-fault-injection",
+            Map.of("FACTD_INSECURE", defaultValue, "FACTD_ENABLE_FAULT_INJECTION", defaultValue));
+    assertThat(options.isInsecure).isTrue();
+    assertThat(options.isFaultInjectionEnabled).isTrue();
+  }
+
   @Test
   void aJoiningNodeIsNotAFounder() {
     ServerOptions options = parseOptions(REQUIRED + "--address [::1]:3:4", Map.of());

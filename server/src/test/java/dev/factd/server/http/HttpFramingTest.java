@@ -103,6 +103,20 @@ final class HttpFramingTest {
   }
 
   @Test
+  void refusesANullValue() throws IOException {
+    String body = "{\"changes\": [{\"put\": {\"key\": \"rate\", \"value\": null}}]}";
+    assertThat(
+            sendRequest(
+                "POST /v1/write HTTP/1.1|Host: 127.0.0.1|Content-Type: application/json|Content-Length: "
+                    + body.length()
+                    + "||"
+                    + body))
+        .startsWith("HTTP/1.1 400")
+        .contains("value is null");
+    assertThat(writtenValues).isEmpty();
+  }
+
+  @Test
   void appliesPipelinedRequestsInOrder() throws IOException {
     String response =
         sendRequest(

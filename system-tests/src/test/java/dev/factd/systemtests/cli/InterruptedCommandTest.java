@@ -122,6 +122,23 @@ class InterruptedCommandTest {
   }
 
   @Test
+  void nodeAddWaitsForANodeThatCountsAsDead(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = startCluster(directory, 1, "--dead-node-timeout-ms", "1000")) {
+      String endpoints = formatEndpoints(cluster);
+      LocalNode added = cluster.startNewNode();
+      added.kill();
+      RunningCommand command =
+          RunningCommand.start("node", "add", "1=" + added.getAddress(), endpoints);
+      command.waitForOutput("Waiting for nodes [1]", 1);
+
+      added.restart();
+
+      command.assertStatus(ExitStatus.OK);
+      assertThat(added.fetchStatus()).isPresent();
+    }
+  }
+
+  @Test
   void nodeWaitOutlastsTheDefaultTimeoutOfACall(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = startCluster(directory, 1)) {
       cluster.getNode(0).kill();
