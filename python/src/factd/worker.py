@@ -2,6 +2,7 @@
 
 import math
 import os
+import secrets
 import time
 import traceback
 from collections.abc import Callable, Iterable
@@ -78,6 +79,7 @@ class Worker(Service):
             functions=offers,
             lease_ms=math.ceil(lease_s * 1000),
             reports_starts=True,
+            worker_id=secrets.randbits(64),
         )
         self._shutdown_timeout_s = shutdown_timeout_s
         self._failure_log = RateLimitedLog(interval_s=10)

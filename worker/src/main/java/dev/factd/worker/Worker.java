@@ -10,6 +10,7 @@ import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.WorkerHello;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,13 @@ public final class Worker implements AutoCloseable {
     shutdownTimeout = builder.shutdownTimeout;
     slots = new SlotPool(queue, builder.slotCount, builder.threadFactory, this::runTask);
     dispatcher =
-        new Dispatcher(cluster, builder.hello.build(), slots, queue, rerunPolicy, builder.listener);
+        new Dispatcher(
+            cluster,
+            builder.hello.setWorkerId(new SecureRandom().nextLong()).build(),
+            slots,
+            queue,
+            rerunPolicy,
+            builder.listener);
   }
 
   public static Builder builder(ClientOptions options) {

@@ -46,6 +46,7 @@ final class Problems {
           "Facts that wait for an undefined input fact: %s. 'factd list --status stale' names the inputs."
               .formatted(Text.formatCount(undefinedInputCount)));
     }
+    addTooSlowFacts(problems, summary);
     summary.getLeadingReplicas().stream()
         .map(shard -> shard.getLeader().getBlockingSubscription())
         .filter(name -> !name.isEmpty())
@@ -58,6 +59,21 @@ final class Problems {
                         + " has filled the outbox, so repairs stop. Consume it or delete it."));
     ProgressProblems.addProblems(problems, summary);
     return problems;
+  }
+
+  private static void addTooSlowFacts(List<String> problems, ClusterSummary summary) {
+    summary.getLeadingReplicas().stream()
+        .map(shard -> shard.getLeader().getTooSlowKey())
+        .filter(key -> !key.isEmpty())
+        .findFirst()
+        .ifPresent(
+            key ->
+                problems.add(
+                    ("Facts whose inputs change faster than they are repaired, even with writes held: %s, such as %s."
+                            + " Speed up their functions, add workers, or write less often.")
+                        .formatted(
+                            Text.formatCount(summary.sumOverLeaders(LeaderStatus::getTooSlowCount)),
+                            key)));
   }
 
   private static void addNodeProblems(List<String> problems, NodeReport report) {

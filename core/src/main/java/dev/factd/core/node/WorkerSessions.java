@@ -50,6 +50,7 @@ final class WorkerSessions {
     }
     functionNames.addAll(names);
     sessions.add(session);
+    markReplacedSessions(session.hello.getWorkerId());
   }
 
   /** Returns false if {@code session} was already removed. */
@@ -57,8 +58,18 @@ final class WorkerSessions {
     boolean isRemoved = sessions.remove(session);
     if (isRemoved) {
       listFunctionNames(session).forEach(functionNames::remove);
+      markReplacedSessions(session.hello.getWorkerId());
     }
     return isRemoved;
+  }
+
+  /** A worker that has reconnected may have left a half-open stream, on which leases are lost. */
+  private void markReplacedSessions(long workerId) {
+    List<WorkerSession> streams =
+        sessions.stream()
+            .filter(session -> workerId != 0 && session.hello.getWorkerId() == workerId)
+            .toList();
+    streams.forEach(stream -> stream.setReplaced(!stream.equals(streams.getLast())));
   }
 
   private static List<String> listFunctionNames(WorkerSession session) {

@@ -16,7 +16,7 @@ final class Attempt {
   /** The runs that failed or lost their lease. */
   int count;
 
-  /** The failed runs after which no healthy worker was left to try. */
+  /** The failed runs that have doubled the delay of the next retry. */
   int backoffCount;
 
   /** The leases that expired, or whose stream ended. */
@@ -31,6 +31,12 @@ final class Attempt {
   @Nullable String cycleFailure;
 
   int unansweredProbeCount;
+
+  /** The cycle's failure has come back to this task through its input. */
+  boolean hasCycleFailureReturned;
+
+  /** A required input is undefined, or lacks an input itself. */
+  boolean lacksInput;
 
   Attempt(Closure closure) {
     this.closure = closure;

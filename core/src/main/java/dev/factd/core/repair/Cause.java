@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -10,21 +9,16 @@ final class Cause {
   /** A key that changes again within this time is churning. It exceeds the default hold. */
   static final long CHURN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  /** A slower function starts at any time: its rejected results lengthen the hold. */
+  /** A slower function starts at any time: its rejected results show that it is starved. */
   private static final long MAX_DEFERRED_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** How long after its deadline a publication is still expected. */
   private static final long PUBLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final int MAX_LEVEL_COUNT = 4096;
-
   final long keyHash;
 
   /** The causes of tasks that depend on this key too. */
   final Set<Cause> linkedCauses = new LinkedHashSet<>(0);
-
-  /** By depth: the longest time in which a dependent of the last change can be repaired. */
-  final IntArrayList levelMillis = new IntArrayList();
 
   long version;
   long changedNanos;
@@ -51,13 +45,6 @@ final class Cause {
     version = newVersion;
     changedNanos = now;
     hasDeadline = false;
-    levelMillis.clear();
-  }
-
-  void recordLevelTime(int depth, long nanos) {
-    int index = Math.min(depth, MAX_LEVEL_COUNT - 1);
-    levelMillis.size(Math.max(levelMillis.size(), index + 1));
-    levelMillis.set(index, Math.max(levelMillis.getInt(index), (int) (nanos / 1_000_000)));
   }
 
   /** Whether a repair that depends on the key is making progress. */

@@ -19,9 +19,6 @@ final class CauseTable {
   /** Most repairs of a single change end within this time, and need no report. */
   private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  /** Repairs that end within this time need no hold above the default. */
-  private static final long MIN_CHAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   private final LeaderTerm term;
   // In order of expiryNanos.
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
@@ -88,19 +85,17 @@ final class CauseTable {
   }
 
   /** Describes the keys whose repairs are making progress. */
-  RepairReport createReport(long now) {
+  RepairReport.Builder createReport(long now) {
     RepairReport.Builder report = RepairReport.newBuilder();
     Iterator<Cause> iterator = activeCauses.iterator();
-    while (iterator.hasNext() && report.getCausesCount() < MAX_REPORTED_COUNT) {
+    while (iterator.hasNext() && report.getRunningKeyHashesCount() < MAX_REPORTED_COUNT) {
       Cause cause = iterator.next();
       if (!cause.isActive()) {
         iterator.remove();
-      } else if (cause.isChurning || now - cause.changedNanos >= MIN_CHAIN_NANOS) {
-        report.addCausesBuilder().setKeyHash(cause.keyHash).addAllLevelMillis(cause.levelMillis);
-      } else if (now - cause.changedNanos >= MIN_REPORTED_NANOS) {
-        report.addCausesBuilder().setKeyHash(cause.keyHash);
+      } else if (cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS) {
+        report.addRunningKeyHashes(cause.keyHash);
       }
     }
-    return report.build();
+    return report;
   }
 }

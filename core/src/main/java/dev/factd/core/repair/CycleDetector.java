@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Finds tasks that wait for each other, across shards. A task that has waited for long sends a
  * probe along the inputs that block it. If every input of the cycle is required, the task fails,
- * and the others inherit its failure. Otherwise a task that waits for a mere hint runs without it.
+ * and the others inherit its failure. Otherwise the probe makes a second lap, and every task that
+ * waits for a mere hint runs without it.
  */
 final class CycleDetector {
   // The inputs of stored commits form no cycle, so a task that has run since is probed sooner.
@@ -65,6 +66,7 @@ final class CycleDetector {
         && attempt.cycleFailure != null
         && ++attempt.unansweredProbeCount > MAX_UNANSWERED_PROBE_COUNT) {
       attempt.cycleFailure = null;
+      attempt.hasCycleFailureReturned = false;
       waits.advanceWait(task);
     }
   }
@@ -76,19 +78,25 @@ final class CycleDetector {
     if (task == null || task.state != Task.State.WAITING) {
       return;
     }
-    if (probe.getIsSecondLap() && isBlockedByHint(task)) {
-      waits.skipMissingInputs(task);
-    } else if (task.hash != originHash) {
+    if (task.hash != originHash) {
       // Only the probe of the highest hash returns, so a long chain costs few messages.
       if (task.hash < originHash && path.indexOf(path.getLast()) == path.size() - 1) {
         forwardProbe(task, probe.toBuilder());
       }
-    } else if (isBlockedByHint(task)) {
-      waits.skipMissingInputs(task);
-    } else if (probe.getHasHint()) {
-      forwardProbe(task, CycleProbe.newBuilder().addPath(path.getFirst()).setIsSecondLap(true));
-    } else {
+      if (probe.getIsSecondLap()) {
+        skipHint(task);
+      }
+    } else if (!probe.getHasHint() && !isBlockedByHint(task)) {
       reportCycle(task, path);
+    } else if (!probe.getIsSecondLap()) {
+      forwardProbe(task, CycleProbe.newBuilder().addPath(path.getFirst()).setIsSecondLap(true));
+      skipHint(task);
+    }
+  }
+
+  private void skipHint(Task task) {
+    if (isBlockedByHint(task)) {
+      waits.skipMissingInputs(task);
     }
   }
 

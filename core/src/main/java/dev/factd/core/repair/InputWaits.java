@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
@@ -15,7 +16,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes tasks wait for their input facts. An input is <em>required</em> if a run has asked for it,
  * and the task then inherits its failure. Any other input is only a hint, since the next run may
- * not read it, so the task waits for it only while its repair makes progress.
+ * not read it, so the task waits for it only while its repair makes progress, and for a limited
+ * time.
  */
 final class InputWaits {
   /** After this many waits the inputs keep going stale, and only a run shows which are needed. */
@@ -24,12 +26,17 @@ final class InputWaits {
   /** A new worker reaches the nodes one by one, so a hint that is blocked is requested twice. */
   private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** The repair of a hint may hang. A run then shows whether the function still reads it. */
+  private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
+  private final TaskTimers timers;
   // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
 
-  InputWaits(TaskTable tasks, InputSubscriber subscriber) {
+  InputWaits(EventLoop loop, TaskTable tasks, InputSubscriber subscriber) {
+    this.timers = new TaskTimers(loop);
     this.tasks = tasks;
     this.subscriber = subscriber;
   }
@@ -38,17 +45,42 @@ final class InputWaits {
     return task.waitCount < MAX_WAIT_COUNT;
   }
 
-  void startWait(Task task, List<InputRef> missingInputs) {
+  /** {@code isCertain} means that the function will read the only missing input. */
+  void startWait(Task task, List<InputRef> missingInputs, boolean isCertain) {
     tasks.setState(task, Task.State.WAITING);
     InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
     task.inputWait = wait;
     task.waitCount++;
+
     if (task.attempt != null) {
       task.attempt.cycleFailure = null;
+      task.attempt.hasCycleFailureReturned = false;
       missingInputs.sort(Comparator.comparing(input -> !task.requiresInput(input.getHash())));
     }
     missingInputs.forEach(input -> wait.addInput(input, task.readLevel, false));
     advanceWait(task);
+    if (!isCertain && task.state == Task.State.WAITING) {
+      watchHint(task, wait.getBlocker());
+    }
+  }
+
+  /** Runs the task if it waits for one hint during a whole timeout. */
+  private void watchHint(Task task, RequestedInput blocker) {
+    timers.addTimer(
+        task,
+        HINT_TIMEOUT_NANOS,
+        () -> {
+          RequestedInput present = Objects.requireNonNull(task.inputWait).getBlocker();
+          if (present.equals(blocker) && !task.requiresInput(present.getRef().getHash())) {
+            skipMissingInputs(task);
+          } else {
+            watchHint(task, present);
+          }
+        });
+  }
+
+  void tick(long now) {
+    timers.runDueActions(now, Integer.MAX_VALUE);
   }
 
   /** Copies the status of the first input that the WAITING task lacks, or queues the task. */
@@ -59,6 +91,11 @@ final class InputWaits {
     if (attempt != null && !attempt.requiredInputs.isEmpty()) {
       boolean isRequired = blocker != null && task.requiresInput(blocker.getRef().getHash());
       String inherited = blocker == null ? null : blocker.getFailure();
+      if (attempt.cycleFailure != null) {
+        trackCycleFailure(attempt, inherited != null);
+      }
+      tasks.setLacksInput(
+          task, attempt, isRequired && blocker != null && blocker.dependsOnUndefinedFact());
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
       if (blocker != null && blocker.isBlocked()) {
@@ -71,12 +108,23 @@ final class InputWaits {
         tasksWithUndefinedInput.add(task);
       }
     } else if (wait.areAllDelivered()) {
+      task.hasReceivedInputs = true;
       tasks.enqueue(task, true);
     } else if (task.waitCount == 1) {
       tasks.defer(task, BLOCKED_RECHECK_NANOS);
     } else {
       skipMissingInputs(task);
     }
+  }
+
+  /**
+   * The failure spreads around the cycle. If the input then stops failing, the cycle has changed.
+   */
+  private static void trackCycleFailure(Attempt attempt, boolean isInputFailed) {
+    if (attempt.hasCycleFailureReturned && !isInputFailed) {
+      attempt.cycleFailure = null;
+    }
+    attempt.hasCycleFailureReturned = isInputFailed;
   }
 
   static boolean isNeeded(Task task, RequestedInput input) {

@@ -1,12 +1,20 @@
 package dev.factd.core.repair;
 
-/** The leases of one task that ended through no fault of its function. */
+/** The leases and waits of one task that ended through no fault of its function. */
 final class LeaseHistory {
-  /** Results that were rejected because an input had changed. */
-  int supersededCount;
 
-  /** The shortest compute time of those results, which a pause of one worker cannot inflate. */
-  long supersededComputeNanos = Long.MAX_VALUE;
+  /** The changes that have superseded a run, or the inputs for which the task waited. */
+  int missCount;
+
+  long firstMissNanos;
+
+  /** Holding the writes to the task's closure did not let it commit. */
+  boolean hasFailedProtection;
+
+  long protectionEndNanos;
+
+  /** The task has missed again after its protection failed. */
+  boolean isTooSlow;
 
   /** Leases that were taken from a silent worker before they expired. */
   int takeoverCount;

@@ -176,14 +176,9 @@ final class LeaseTable {
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
     attempt.failedOffer = lease.offer;
     attempt.count++;
-    // A fact that has failed on every worker says nothing about this one.
-    if (attempt.backoffCount == 0) {
-      lease.offer.recordFailure();
-    }
+    lease.offer.recordFailure();
     tasks.setFailure(task, message);
-    // The worker may be the cause, so the delay grows only when no healthy one is left to try.
-    if (attempt.count >= task.function.getWorkerCount()
-        || !task.function.hasOtherHealthyOffer(lease.offer)) {
+    if (!task.function.shouldTryNextWorker(attempt.count)) {
       attempt.backoffCount++;
     }
     tasks.backOff(task, Math.max(1, attempt.backoffCount));
@@ -234,7 +229,11 @@ final class LeaseTable {
    */
   void revoke(ActiveLease lease, Outcome cause) {
     Task task = lease.task;
+    lease.offer.recordFailure();
     if (!lease.mayHaveRun()) {
+      if (task.attempt != null) {
+        task.attempt.failedOffer = lease.offer;
+      }
       release(lease, cause);
       return;
     }
@@ -270,7 +269,7 @@ final class LeaseTable {
       }
       if (isExpired) {
         revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
-      } else if (isOverdue && lease.offer.getSession().hello.getHasIndependentHeartbeats()) {
+      } else if (isOverdue && !lease.offer.getSession().mayBlockHeartbeats()) {
         lease.task.getOrCreateHistory().takeoverCount++;
         release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }

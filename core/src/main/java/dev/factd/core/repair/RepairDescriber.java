@@ -46,6 +46,9 @@ final class RepairDescriber {
       state = RepairState.REPAIR_STATE_NO_WORKER;
       waitsFor.add(task.function.getName() + " version " + task.function.getVersion());
     }
+    if (task.isTooSlow() && task.isActive && blockingSubscription.isEmpty()) {
+      state = RepairState.REPAIR_STATE_TOO_SLOW;
+    }
     int attemptCount = task.attempt == null ? 0 : task.attempt.count;
     boolean isSettled =
         task.getFailure() != null

@@ -225,7 +225,7 @@ final class ResultValidator {
             : commits.writeCommit(task, stored, computation, result.getValue(), lease.counter);
     if (changedHash != CommitWriter.COMMITTED) {
       task.hints = computation.getInputRefs();
-      tasks.recordSupersededRun(task, changedHash, toNanos(result.getComputeMicros()));
+      tasks.recordSupersededRun(task, changedHash);
       leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
       return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
     }

@@ -48,6 +48,7 @@ public final class ShardRepairs {
   private final InputPublisher publisher;
   private final InputWaits waits;
   private final CycleDetector cycles;
+  private final StarvedTasks starvedTasks;
   private final LeaseReads reads;
   private final CommitWriter commits;
   private final ResultValidator results;
@@ -74,7 +75,8 @@ public final class ShardRepairs {
     InputResolver resolver = new InputResolver(term, host, index);
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
-    waits = new InputWaits(tasks, subscriber);
+    waits = new InputWaits(term.loop(), tasks, subscriber);
+    starvedTasks = new StarvedTasks(term, tasks, leases, resolver);
     cycles = new CycleDetector(term, host, tasks, waits);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index);
@@ -117,6 +119,16 @@ public final class ShardRepairs {
     }
 
     @Override
+    public void onMiss(Task task) {
+      starvedTasks.recordMiss(task);
+    }
+
+    @Override
+    public void onMissesCleared(Task task) {
+      starvedTasks.clearMisses(task);
+    }
+
+    @Override
     public void onDefinitionChange(long factHash) {
       definitions.applyDefinitionChange(factHash);
     }
@@ -130,6 +142,7 @@ public final class ShardRepairs {
     public boolean recheckTask(long factHash, long changedHash) {
       Task task = tasks.get(factHash);
       if (task != null) {
+        starvedTasks.recordChange(task);
         tasks.dropStaleAttempt(task);
         tasks.recordChange(task, changedHash);
         // Writes to the task's own cause are held instead.
@@ -178,15 +191,18 @@ public final class ShardRepairs {
     }
     reads.resumePausedReads();
     subscriber.tick(now);
+    waits.tick(now);
     cycles.tick(now);
     segmentCollector.dropSegments();
     sweeper.tick(now);
     queue.startInterval(leases.getCount());
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
-    RepairReport report = causes.createReport(now);
-    if (report.getCausesCount() > 0 && !host.isOutboxFull()) {
-      host.sendRepairReport(report);
+    RepairReport.Builder report = causes.createReport(now);
+    starvedTasks.tick(now, report);
+    if ((report.getRunningKeyHashesCount() > 0 || report.hasClosureHold())
+        && !host.isOutboxFull()) {
+      host.sendRepairReport(report.build());
     }
     staleCount = tasks.getAll().size();
     functionCount = workers.getFunctions().size();
@@ -372,6 +388,7 @@ public final class ShardRepairs {
         .setCutoffCount(starter.getCutoffCount())
         .setUndefinedInputCount(waits.countTasksWithUndefinedInput());
     commits.fillStatus(status);
+    starvedTasks.fillStatus(status);
     results.fillStatus(status);
     RepairDescriber.addFunctions(status, tasks, workers, term.loop().getNanoTime());
   }

@@ -68,8 +68,16 @@ final class Task implements Repair {
   /** Set while WAITING. */
   @Nullable InputWait inputWait;
 
+  /** The worker group to whose queue the task was last added. */
+  long queuedGroupId;
+
   /** How often the task has waited for inputs since its last lease. */
   byte waitCount;
+
+  /**
+   * The task's last wait ended because all its inputs had arrived, and it has not started since.
+   */
+  boolean hasReceivedInputs;
 
   /** The counter of the task's lease while LEASED. */
   long leaseCounter;
@@ -97,6 +105,11 @@ final class Task implements Repair {
 
   @Nullable String getFailure() {
     return attempt == null ? null : attempt.failure;
+  }
+
+  /** Whether the task's inputs keep changing, and holding their writes has not let it commit. */
+  boolean isTooSlow() {
+    return history != null && history.isTooSlow;
   }
 
   /** Whether a run has shown that the function needs this input. */

@@ -33,6 +33,7 @@ final class TaskQueue {
   /** A task may be added again while it is queued. It is returned once. */
   void addTask(Task task) {
     Group group = groupsById.computeIfAbsent(task.function.getWorkerGroupId(), Group::new);
+    task.queuedGroupId = group.id;
     group.policy.addRepair(task);
     groups.addMember(group);
   }
@@ -47,7 +48,10 @@ final class TaskQueue {
         return task;
       } else {
         group.policy.recordStart(0);
-        addTask(task);
+        // A task may have several entries, and each addition may create two.
+        if (task.queuedGroupId != task.function.getWorkerGroupId()) {
+          addTask(task);
+        }
       }
     }
     return null;

@@ -100,7 +100,7 @@ final class TaskStarter {
             function.getRevision(),
             changeCount,
             inputs);
-    if (task.hints == null && isUnchanged(record, computation)) {
+    if (task.hints == null && isUnchanged(task, record, inputs)) {
       queue.recordStart(LEADER_COST_NANOS);
       recommit(task, record, computation);
     } else if (offer == null) {
@@ -175,31 +175,50 @@ final class TaskStarter {
         missing.add(hint);
       }
     }
+    if (task.hasReceivedInputs && !missing.isEmpty()) {
+      tasks.recordSupersededWait(task);
+    }
+    task.hasReceivedInputs = false;
     if (missing.isEmpty() || !InputWaits.mayWait(task)) {
       return inputs;
     }
     queue.getPolicy().recordWait();
-    waits.startWait(task, missing);
+    waits.startWait(
+        task,
+        missing,
+        task.hints == null
+            && missing.size() == 1
+            && areOthersUnchanged(task, record, inputs, missing.getFirst()));
     cycles.watchTask(task);
     return null;
   }
 
   /** Whether the function would read the same values as in the stored commit. */
-  private boolean isUnchanged(FactRecord record, Computation computation) {
-    List<InputRef> stored = record.getInputs();
-    if (!record.isCommitted()
-        || record.hasStaleMark()
-        || computation.inputs().size() != stored.size()) {
+  private boolean isUnchanged(Task task, FactRecord record, List<ResolvedInput> inputs) {
+    return areUnchanged(task, record, record.getInputs(), inputs);
+  }
+
+  /** Whether the function would repeat the stored commit's run until it reads {@code missing}. */
+  private boolean areOthersUnchanged(
+      Task task, FactRecord record, List<ResolvedInput> inputs, InputRef missing) {
+    List<InputRef> stored = new ArrayList<>(record.getInputs());
+    stored.removeIf(input -> input.getHash() == missing.getHash());
+    return areUnchanged(task, record, stored, inputs);
+  }
+
+  private boolean areUnchanged(
+      Task task, FactRecord record, List<InputRef> stored, List<ResolvedInput> inputs) {
+    if (!record.isCommitted() || record.hasStaleMark() || inputs.size() != stored.size()) {
       return false;
     }
     for (int index = 0; index < stored.size(); index++) {
-      if (computation.inputs().get(index).valueVersion() > stored.get(index).getVersion()) {
+      if (inputs.get(index).valueVersion() > stored.get(index).getVersion()) {
         return false;
       }
     }
     Closure closure = closureBuilder.expandClosure(record);
-    return !closure.hasChangedEntry(computation.factHash(), term.evidence())
-        && !closure.hasChangedEntry(computation.functionHash(), term.evidence());
+    return !closure.hasChangedEntry(task.hash, term.evidence())
+        && !closure.hasChangedEntry(task.function.getHash(), term.evidence());
   }
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */
@@ -214,6 +233,7 @@ final class TaskStarter {
       cutoffCount++;
       tasks.remove(task);
     } else {
+      tasks.recordSupersededWait(task);
       tasks.enqueue(task, true);
     }
   }

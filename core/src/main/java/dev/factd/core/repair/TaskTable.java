@@ -34,15 +34,6 @@ final class TaskTable implements InputPublisher.Repairs {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** What a repair takes beside its function and its round trips: queues, and the log. */
-  private static final long REPAIR_OVERHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** To the worker, for the barrier, for the log, and to the leader of an input. */
-  private static final int ROUND_TRIPS_PER_REPAIR = 4;
-
-  /** A longer round trip is mostly queueing, which must not lengthen a hold. */
-  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
   interface Listener {
     int getReadCount(long factHash);
 
@@ -53,6 +44,12 @@ final class TaskTable implements InputPublisher.Repairs {
 
     /** A lookup has started to wait for a task that is LEASED. */
     void onLeaseAwaited(Task task);
+
+    /** A change has superseded the task's run, or the inputs for which it waited. */
+    void onMiss(Task task);
+
+    /** The task has ended or is blocked, after at least one miss. */
+    void onMissesCleared(Task task);
   }
 
   private final LeaderTerm term;
@@ -129,7 +126,6 @@ final class TaskTable implements InputPublisher.Repairs {
     }
     function.addStaleCount(1);
     cause.taskCount++;
-    cause.recordLevelTime(task.getDepth(), estimateRepairNanos(task));
     task.isAwaited = isAwaited(task.hash);
     task.readLevel = getReadLevel(task.hash);
     enqueue(task, false);
@@ -144,23 +140,8 @@ final class TaskTable implements InputPublisher.Repairs {
   /** Notes that a key that the task depends on has changed, so that its next write is held. */
   void recordChange(Task task, long keyHash) {
     if (CauseTable.isKey(keyHash)) {
-      Cause cause = causes.getCause(keyHash);
-      causes.linkCauses(cause, task.cause);
-      cause.recordLevelTime(task.getDepth(), estimateRepairNanos(task));
+      causes.linkCauses(causes.getCause(keyHash), task.cause);
     }
-  }
-
-  /** Returns the time from the task's lease to its commit. */
-  long estimateRepairNanos(Task task) {
-    // A hold that outlasts a superseded run must cover its rest, and one whole run.
-    long supersededNanos =
-        task.history != null && task.history.supersededCount > 1
-            ? 2 * task.history.supersededComputeNanos
-            : 0;
-    long meanNanos = task.function.hasReturned() ? task.function.getMeanComputeNanos() : 0;
-    return Math.max(meanNanos, supersededNanos)
-        + REPAIR_OVERHEAD_NANOS
-        + ROUND_TRIPS_PER_REPAIR * Math.min(workers.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS);
   }
 
   /** Ends a task that has no lease. */
@@ -199,6 +180,10 @@ final class TaskTable implements InputPublisher.Repairs {
     if (task.isActive != isActive) {
       task.isActive = isActive;
       causes.addActiveCount(task.cause, isActive ? 1 : -1);
+      // No hold helps a task that has failed, or lacks a worker or an input.
+      if (!isActive && task.history != null && task.history.missCount > 0) {
+        listener.onMissesCleared(task);
+      }
       // The write that ends a task has its own notification.
       if (task.state != Task.State.DONE) {
         listener.onStatusChange(task.hash);
@@ -273,19 +258,30 @@ final class TaskTable implements InputPublisher.Repairs {
           attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
       runs.describeReads(task.hash, update);
-    } else if (!task.isActive || (task.history != null && task.history.supersededCount > 1)) {
+    } else if (!task.isActive || task.isTooSlow()) {
+      update.setLacksInput(attempt != null && attempt.lacksInput && task.inputWait != null);
       runs.describeReads(task.hash, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
     }
   }
 
   /** The task's result was rejected, because {@code changedHash} had changed. */
-  void recordSupersededRun(Task task, long changedHash, long computeNanos) {
-    LeaseHistory history = task.getOrCreateHistory();
-    history.supersededCount++;
-    history.supersededComputeNanos = Math.min(history.supersededComputeNanos, computeNanos);
-    history.preemptionCount = 0;
+  void recordSupersededRun(Task task, long changedHash) {
+    task.getOrCreateHistory().preemptionCount = 0;
     recordChange(task, changedHash);
-    listener.onStatusChange(task.hash);
+    listener.onMiss(task);
+  }
+
+  /** The inputs for which the task waited were stale again when it started. */
+  void recordSupersededWait(Task task) {
+    listener.onMiss(task);
+  }
+
+  /** Makes the task's dependents treat it as blocked, so that none waits for it as a hint. */
+  void markTooSlow(Task task) {
+    if (!task.isTooSlow()) {
+      task.getOrCreateHistory().isTooSlow = true;
+      listener.onStatusChange(task.hash);
+    }
   }
 
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
@@ -296,6 +292,7 @@ final class TaskTable implements InputPublisher.Repairs {
     Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
+    attempt.lacksInput = false;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);
@@ -348,15 +345,31 @@ final class TaskTable implements InputPublisher.Repairs {
       attempt.failure = failure;
       if (failure != null) {
         runs.recordFailure(task, attempt);
-      }
-      long revision = term.evidence().getRevision();
-      // The fact may be deleted at this revision. A change of its key ends the attempt in any case.
-      if (failure != null
-          && !attempt.closure.hasChangedEntry(task.hash, term.evidence())
-          && term.log().withdrawFact(task.hash, revision)) {
-        task.record = null;
+        withdrawValue(task, attempt);
       }
       listener.onStatusChange(task.hash);
+    }
+  }
+
+  /**
+   * A fact that needs an undefined input may never commit, so it loses its value like a failed one.
+   */
+  void setLacksInput(Task task, Attempt attempt, boolean lacksInput) {
+    if (attempt.lacksInput != lacksInput) {
+      attempt.lacksInput = lacksInput;
+      if (lacksInput) {
+        withdrawValue(task, attempt);
+      }
+      listener.onStatusChange(task.hash);
+    }
+  }
+
+  private void withdrawValue(Task task, Attempt attempt) {
+    long revision = term.evidence().getRevision();
+    // The fact may be deleted at this revision. A change of its key ends the attempt in any case.
+    if (!attempt.closure.hasChangedEntry(task.hash, term.evidence())
+        && term.log().withdrawFact(task.hash, revision)) {
+      task.record = null;
     }
   }
 

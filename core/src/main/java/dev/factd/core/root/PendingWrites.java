@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 final class PendingWrites {
   private static final long FIRST_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long UNSENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long TIMEOUT_NANOS = 2 * HotKey.MAX_HOLD_NANOS;
+  private static final long TIMEOUT_NANOS = 2 * ClosureHolds.MAX_HOLD_NANOS;
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
 
   private static final class Write {

@@ -2,7 +2,6 @@ package dev.factd.core.root;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.CauseProgress;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
@@ -26,8 +25,9 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * Holds writes to keys whose repairs are running, unacknowledged and invisible, so that the repairs
- * can finish. Lives for one term of the root leader, on the node loop.
+ * Holds writes to keys whose repairs are running, unacknowledged and invisible, and to the closures
+ * of starved facts, so that the repairs can finish. Lives for one term of the root leader, on the
+ * node loop.
  */
 final class WriteCoalescer {
   private static final long MAX_GROUP_BYTES = 8 << 20;
@@ -53,6 +53,7 @@ final class WriteCoalescer {
   private final Long2ObjectLinkedOpenHashMap<Group> groupsByKey =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Set<Group> groups = new LinkedHashSet<>();
+  private final ClosureHolds closureHolds = new ClosureHolds();
   private long heldBytes;
   private long arrivalCount;
   private long totalHeldCount;
@@ -72,11 +73,15 @@ final class WriteCoalescer {
     group.bytes = request.getSerializedSize();
     group.arrivalNanos = now;
     heldBytes += group.bytes;
-    long[] keys = hotKeys.isEmpty() && groups.isEmpty() ? new long[0] : getKeys(request);
+    boolean holdsNothing = hotKeys.isEmpty() && groups.isEmpty() && closureHolds.isEmpty();
+    long[] keys = holdsNothing ? new long[0] : getKeys(request);
     boolean mustWait = false;
     for (long key : keys) {
       HotKey hotKey = hotKeys.get(key);
-      mustWait |= groupsByKey.containsKey(key) || (hotKey != null && !hotKey.isQuiet(now));
+      mustWait |=
+          groupsByKey.containsKey(key)
+              || closureHolds.containsKey(key)
+              || (hotKey != null && !hotKey.isQuiet(now));
     }
     group.deadlineNanos = now + (mustWait ? getMaxHoldNanos(request) : 0);
     for (long key : keys) {
@@ -98,10 +103,11 @@ final class WriteCoalescer {
 
   void recordReport(RepairReport report) {
     long now = loop.getNanoTime();
-    for (CauseProgress progress : report.getCausesList()) {
-      hotKeys
-          .computeIfAbsent(progress.getKeyHash(), _ -> new HotKey(now))
-          .recordProgress(progress, now);
+    for (long keyHash : report.getRunningKeyHashesList()) {
+      hotKeys.computeIfAbsent(keyHash, _ -> new HotKey(now)).recordProgress(now);
+    }
+    if (report.hasClosureHold()) {
+      closureHolds.recordReport(report.getClosureHold(), now);
     }
   }
 
@@ -109,12 +115,18 @@ final class WriteCoalescer {
   PublicationSchedule tick() {
     long now = loop.getNanoTime();
     PublicationSchedule.Builder schedule = PublicationSchedule.newBuilder();
+    boolean hasClosureWrite = false;
     for (Group group : List.copyOf(groups)) {
-      long due = getDueNanos(group, now);
+      boolean isInClosure =
+          !closureHolds.isEmpty() && group.keys.longStream().anyMatch(closureHolds::containsKey);
+      long holdNanos =
+          isInClosure ? closureHolds.getOrStartDeadline(now) - now : getHoldNanos(group, now);
+      long due = now + Math.min(holdNanos, group.deadlineNanos - now);
       if (now - due >= 0) {
         publishGroup(group, now);
         continue;
       }
+      hasClosureWrite |= isInClosure;
       for (long key : group.keys) {
         HotKey hotKey = hotKeys.get(key);
         if (hotKey != null && hotKey.announcedNanos != due) {
@@ -123,6 +135,7 @@ final class WriteCoalescer {
         }
       }
     }
+    closureHolds.tick(now, hasClosureWrite);
     hotKeys.values().removeIf(hotKey -> !hotKey.isRepairRunning(now) && hotKey.isQuiet(now));
     return schedule.build();
   }
@@ -134,7 +147,8 @@ final class WriteCoalescer {
         .setTotalHeldMs(totalHeldMillis);
   }
 
-  private long getDueNanos(Group group, long now) {
+  /** Returns how much longer the repairs of the group's own keys hold it. */
+  private long getHoldNanos(Group group, long now) {
     long remaining = 0;
     for (long key : group.keys) {
       HotKey hotKey = hotKeys.get(key);
@@ -142,7 +156,7 @@ final class WriteCoalescer {
         remaining = Math.max(remaining, hotKey.getDueNanos(group.arrivalNanos, now) - now);
       }
     }
-    return now + Math.min(remaining, group.deadlineNanos - now);
+    return remaining;
   }
 
   private static long[] getKeys(WriteRequest request) {
@@ -155,7 +169,7 @@ final class WriteCoalescer {
   }
 
   private long getMaxHoldNanos(WriteRequest request) {
-    long millis = TimeUnit.NANOSECONDS.toMillis(HotKey.MAX_HOLD_NANOS);
+    long millis = TimeUnit.NANOSECONDS.toMillis(ClosureHolds.MAX_HOLD_NANOS);
     if (request.hasMaxHoldMs()) {
       millis = Math.min(millis, Integer.toUnsignedLong(request.getMaxHoldMs()));
     }

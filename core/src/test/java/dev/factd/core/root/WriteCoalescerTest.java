@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.CauseProgress;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -31,9 +30,8 @@ class WriteCoalescerTest {
     WriteRequest.Builder mergingWrite = WriteRequest.newBuilder();
     for (int index = 0; index < HOT_KEY_COUNT; index++) {
       String key = "rate/" + index;
-      CauseProgress.Builder progress =
-          CauseProgress.newBuilder().setKeyHash(KeyHash.of(KeyHash.EVIDENCE, key));
-      coalescer.recordReport(RepairReport.newBuilder().addCauses(progress).build());
+      coalescer.recordReport(
+          RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
       coalescer.submitWrite(WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build());
       mergingWrite.addChanges(createPut(key, index < 7 ? VALUE : ByteString.EMPTY));
     }

@@ -65,6 +65,7 @@ public final class Worker {
   private final Scheduler scheduler;
   private final Catalog catalog;
   private final Settings settings;
+  private final long workerId;
   private final SimulatedProcess.Loop loop;
   private final List<Connection> connections = new ArrayList<>();
   private double faultProbability;
@@ -75,6 +76,7 @@ public final class Worker {
     this.scheduler = cluster.getScheduler();
     this.catalog = catalog;
     this.settings = settings;
+    this.workerId = scheduler.getRandom().nextLong();
     this.loop = new SimulatedProcess(scheduler, settings.name, 0).createLoop("loop");
     for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
       connections.add(new Connection(nodeId));
@@ -140,7 +142,8 @@ public final class Worker {
               nodeId,
               NodeApi::openWorkSession,
               response -> loop.execute(() -> handleResponse(response)));
-      sendRequest(helloRequest);
+      sendRequest(
+          helloRequest.toBuilder().setHello(hello.toBuilder().setWorkerId(workerId)).build());
     }
 
     void sendRequest(WorkRequest request) {

@@ -58,7 +58,7 @@ public final class FinalState {
               && !last.getValue().getIsWithdrawn()
               && log.findFirstChange(evaluation.closure, last.getValue().getRevision())
                   == History.NEVER;
-      case FAILED ->
+      case FAILED, PARKED ->
           last == null || last.getValue().getIsWithdrawn() || last.getValue().getIsDeleted();
       case UNDEFINED -> last == null || last.getValue().getIsDeleted();
       default -> true;

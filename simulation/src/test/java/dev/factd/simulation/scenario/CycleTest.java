@@ -89,6 +89,34 @@ class CycleTest {
     }
   }
 
+  /** Each fact waits for its stored input, which is only a hint until a run has asked for it. */
+  @SeededTest
+  void longCycleFailsAndRecoversPromptly(long seed) {
+    try (TestCluster context = new TestCluster(seed, FACT_COUNT)) {
+      List<String> keys = IntStream.range(0, 60).mapToObj(index -> "fact" + index).toList();
+      context.putEvidence("mode", 0);
+      Key mode = Key.ofEvidence("mode");
+      Program.Step branch = new Program.Branch(mode, mode, Key.ofFact(keys.getLast()));
+      context.defineFact(
+          keys.getFirst(), new Program(FUNCTION, List.of(branch), 1_000, 1_000 * MILLISECOND));
+      for (int index = 1; index < keys.size(); index++) {
+        context.defineFact(
+            keys.get(index), createProgram(1_000, 50, Key.ofFact(keys.get(index - 1))));
+      }
+      context.startWorker();
+      context.waitUntilValid(keys.getLast());
+
+      context.putEvidence("mode", 1);
+      context.runFor(3_000);
+      assertStatus(context, keys, FACT_STATUS_FAILED);
+
+      context.putEvidence("mode", 2);
+      context.runFor(200);
+      assertStatus(context, keys.reversed(), FACT_STATUS_STALE);
+      context.waitUntilValid(keys.getLast());
+    }
+  }
+
   private static int getLeaderId(int shard) {
     return (TestCluster.SHARD_LEADER + shard) % FACT_COUNT;
   }

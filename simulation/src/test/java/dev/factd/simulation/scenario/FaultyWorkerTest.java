@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ResultKind;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.ArrayList;
@@ -58,6 +59,30 @@ class FaultyWorkerTest {
       context.runFor(5_000);
 
       assertThat(context.collectNotices("level/9")).hasSize(1);
+    }
+  }
+
+  @SeededTest
+  void ejectedWorkerGetsRetriesWhenAllOthersFail(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<Worker> others = Stream.generate(context::startWorker).limit(2).toList();
+      ManualWorker ejected = new ManualWorker(context, SHARD_LEADER);
+      List<String> keys = defineFacts(context, FUNCTION, 30, 1);
+      while (countCommittedFacts(context, keys) < keys.size()) {
+        for (context.runFor(2); ejected.hasJob(); ) {
+          var _ =
+              ejected.sendResult(
+                  ejected.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL));
+        }
+      }
+      others.forEach(worker -> worker.setBroken(true));
+
+      context.putEvidence("rate", 1);
+      context.runFor(900);
+
+      // Its probes alone would give it at most one lease in this time.
+      assertThat(context.getStatus(SHARD_LEADER).getShards(0).getLeader().getLeaseCount())
+          .isGreaterThan(10);
     }
   }
 

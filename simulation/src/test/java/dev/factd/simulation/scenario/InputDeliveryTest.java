@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Outcome;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
@@ -56,6 +57,29 @@ class InputDeliveryTest {
       context.waitUntilValid(second);
       assertThat(context.collectNotices(first)).hasSize(2);
       assertThat(context.collectNotices(second)).hasSize(2);
+    }
+  }
+
+  @SeededTest
+  void hangingFormerInputDelaysAFactForALimitedTime(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      String cost = context.findKey("cost", 0);
+      String quote = context.findKey("quote", 1);
+      Key mode = Key.ofEvidence("mode");
+      context.putEvidence("mode", 0);
+      context.defineFact(cost, mode);
+      defineBranch(context, quote, new Program.Branch(mode, Key.ofFact(cost), mode));
+      ManualWorker costWorker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      ManualWorker quoteWorker = new ManualWorker(context, 0);
+      costWorker.commitJob(costWorker.takeJob());
+      quoteWorker.commitJob(quoteWorker.takeJob());
+
+      context.putEvidence("mode", 1);
+      assertThat(costWorker.takeJob().getKey()).isEqualTo(cost);
+      context.runFor(11_000);
+
+      assertThat(quoteWorker.hasJob()).isTrue();
+      assertThat(quoteWorker.commitJob(quoteWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     }
   }
 

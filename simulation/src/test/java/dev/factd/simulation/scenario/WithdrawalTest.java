@@ -5,6 +5,7 @@ import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.simulation.model.Key;
@@ -43,6 +44,48 @@ class WithdrawalTest {
       }
       assertThat(failed.getVersion())
           .isEqualTo(context.collectNotices("quote").get(1).getVersion());
+    }
+  }
+
+  @SeededTest
+  void factsThatNeedADeletedInputAreWithdrawnUntilItIsDefinedAgain(long seed) {
+    try (TestCluster context = createGraph(seed, 3)) {
+      context.defineFact("total", Key.ofFact("quote"));
+      context.waitUntilValid("total");
+
+      context.deleteFact("price");
+
+      for (String key : List.of("quote", "total")) {
+        List<Notice> notices = context.collectNotices(key);
+        assertThat(notices).extracting(Notice::getIsWithdrawn).containsExactly(false, true);
+        assertThat(context.waitForStatus(key, FactStatus.FACT_STATUS_STALE).getVersion())
+            .isEqualTo(notices.getLast().getVersion());
+      }
+      context.redefineFact("price");
+      assertThat(context.collectNotices("total"))
+          .extracting(Notice::getIsWithdrawn)
+          .containsExactly(false, true, false);
+    }
+  }
+
+  @SeededTest
+  void factWhoseInputWaitsForAWorkerIsNotWithdrawn(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.functionVersions.put("other", 1);
+      context.defineFact(
+          "price",
+          new Program(
+              "other", List.of(new Program.Read(Key.ofEvidence("rate"))), 1_000, 1_000_000));
+      context.defineFact("quote", Key.ofFact("price"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.functionVersions.remove("other");
+      context.runFor(1_000);
+
+      context.putEvidence("rate", 2);
+
+      assertThat(context.collectNotices("quote")).hasSize(1);
+      assertThat(context.explainFact("quote").getWaitsForList()).containsExactly("price");
     }
   }
 

@@ -54,6 +54,60 @@ class WorkerLossTest {
   }
 
   @SeededTest
+  void retryAfterALongBackoffGoesToTheHealthyWorkerAndNotToASilentStream(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      for (int count = 0; count < 4; count++) {
+        new ManualWorker(context, SHARD_LEADER, 600).stopHeartbeats();
+      }
+      // The fact's backoff grows beyond the suspension of a silent stream.
+      context.runFor(240_000);
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      ManualWorker healthy = new ManualWorker(context, SHARD_LEADER);
+
+      assertThat(healthy.commitJob(healthy.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      assertThat(context.cluster.getHistory().getLeasedKeys()).hasSize(leaseCount + 1);
+    }
+  }
+
+  @SeededTest
+  void newStreamOfAWorkerTakesOverTheLeaseOfItsSilentStream(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker silent = openStreamOfOneWorker(context);
+      Job oldJob = silent.takeJob();
+      silent.stopHeartbeats();
+      ManualWorker reconnected = openStreamOfOneWorker(context);
+      context.runFor(1_000);
+
+      assertThat(silent.commitJob(oldJob)).isEqualTo(Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      assertThat(reconnected.commitJob(reconnected.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void replacedStreamGetsNoLeaseUntilTheNewerOneEnds(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      ManualWorker older = openStreamOfOneWorker(context);
+      context.runFor(100);
+      ManualWorker newer = openStreamOfOneWorker(context);
+      context.runFor(100);
+      IntStream.range(0, 20).forEach(index -> context.defineFact("quote" + index));
+      assertThat(older.hasJob()).isFalse();
+
+      newer.close();
+
+      assertThat(older.commitJob(older.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  private static ManualWorker openStreamOfOneWorker(TestCluster context) {
+    return new ManualWorker(
+        context, SHARD_LEADER, hello -> hello.clearHasIndependentHeartbeats().setWorkerId(1));
+  }
+
+  @SeededTest
   void threeTakeoversFromSilentWorkersLeaveTheFactStale(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();

@@ -29,7 +29,7 @@ public final class StaleFinder {
   private static final int STEP_SIZE = 256;
   // Far above the leases of one step, so that few dependents start before their inputs are found.
   private static final int SEARCH_STEP_SIZE = 1024;
-  // The keys of a larger revision are one cause, and their writes are not held.
+  // The keys of a larger revision are one cause, and their writes are held only for starved facts.
   private static final int MAX_CAUSES_PER_REVISION = 1024;
 
   /** Receives what may have become stale. */

@@ -65,6 +65,7 @@ public final class InputPublisher {
     InputStatus sentStatus = InputStatus.INPUT_STATUS_PENDING;
     String sentFailure = "";
     int sentReadsHashCode;
+    boolean sentLacksInput;
     @Nullable SegmentTransfer transfer;
 
     Subscription(Reader reader, InputRequest request) {
@@ -247,10 +248,12 @@ public final class InputPublisher {
             ? 0
             : Objects.hash(update.getReadKeyHashesList(), update.getAreReadKeysTruncated());
     if (update.getStatus() != subscription.sentStatus
+        || update.getLacksInput() != subscription.sentLacksInput
         || !update.getFailureMessage().equals(subscription.sentFailure)
         || readsHashCode != subscription.sentReadsHashCode) {
       subscription.sentReadsHashCode = readsHashCode;
       subscription.sentStatus = update.getStatus();
+      subscription.sentLacksInput = update.getLacksInput();
       subscription.sentFailure = update.getFailureMessage();
       int byteCount =
           update.getKey().size()

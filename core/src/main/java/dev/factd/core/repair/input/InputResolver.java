@@ -13,6 +13,7 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,21 @@ public final class InputResolver {
             && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
         ? ResolvedInput.of(input, copy.record())
         : null;
+  }
+
+  /**
+   * Passes the commits of an input fact that this node has, current or not, with their segments.
+   */
+  public void forEachKnownCommit(InputRef input, BiConsumer<FactRecord, SegmentStore> action) {
+    FactStore source = router.getLocalStore(router.getShard(input));
+    FactRecord record = source == null ? null : source.getCopy(input.getHash());
+    if (source != null && record != null) {
+      action.accept(record, source.getSegments());
+    }
+    Copy copy = copies.get(input);
+    if (copy != null) {
+      action.accept(copy.record(), term.store().getSegments());
+    }
   }
 
   private ResolvedInput readEvidence(InputRef input) {

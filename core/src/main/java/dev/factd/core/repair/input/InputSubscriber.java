@@ -142,6 +142,7 @@ public final class InputSubscriber {
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
     input.status = update.getStatus();
     input.failure = update.getFailureMessage();
+    input.lacksInput = update.getLacksInput();
     input.readKeyHashes = update.getReadKeyHashesList();
     input.areReadKeysTruncated = update.getAreReadKeysTruncated();
     if (input.isDelivered()) {

@@ -20,6 +20,7 @@ public final class RequestedInput {
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   String failure = "";
+  boolean lacksInput;
   List<Long> readKeyHashes = List.of();
   boolean areReadKeysTruncated;
 
@@ -62,6 +63,11 @@ public final class RequestedInput {
 
   public boolean areReadKeysTruncated() {
     return areReadKeysTruncated;
+  }
+
+  /** Whether the input is undefined, or needs a fact that is. */
+  public boolean dependsOnUndefinedFact() {
+    return status == InputStatus.INPUT_STATUS_UNDEFINED || lacksInput;
   }
 
   /** Whether a commit has arrived, which ends the request. */

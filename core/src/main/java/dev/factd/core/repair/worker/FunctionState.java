@@ -20,6 +20,8 @@ public final class FunctionState {
   /** A new storm may be far slower than the last, so its first runs count as at least this long. */
   private static final long MIN_UNCONFIRMED_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  private static final int MAX_FAILED_COUNT_TO_TRY_ALL = 16;
+
   private final String name;
   private final long hash;
   final List<Offer> offers = new ArrayList<>();
@@ -72,8 +74,17 @@ public final class FunctionState {
     return workerCount;
   }
 
-  public boolean hasOtherHealthyOffer(Offer excluded) {
-    return offers.stream().anyMatch(offer -> !offer.equals(excluded) && offer.isHealthy());
+  boolean hasHealthyOffer() {
+    return offers.stream().anyMatch(Offer::isHealthy);
+  }
+
+  /**
+   * Whether a fact that has had {@code attemptCount} attempts should try another worker without a
+   * longer delay. If many facts fail on all workers, the workers are probably not the cause.
+   */
+  public boolean shouldTryNextWorker(int attemptCount) {
+    return attemptCount < workerCount
+        && (failedCount <= MAX_FAILED_COUNT_TO_TRY_ALL || hasHealthyOffer());
   }
 
   /** Functions with the same id run on the same workers, and so compete for the same slots. */

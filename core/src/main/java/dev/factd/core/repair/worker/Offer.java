@@ -54,7 +54,7 @@ public final class Offer {
 
   /** Whether a run here is likely to succeed if its fact can. */
   boolean isHealthy() {
-    return isCurrent() && consecutiveFailureCount < FAILURES_BEFORE_EJECTION;
+    return isCurrent() && !worker.isSilent && consecutiveFailureCount < FAILURES_BEFORE_EJECTION;
   }
 
   void postponeProbe(long now) {

@@ -33,6 +33,9 @@ public final class WorkerLink {
   private long suspendedNanos;
   boolean isSuspended;
 
+  /** No message has arrived since the last suspension, which may have ended by itself. */
+  boolean isSilent;
+
   WorkerLink(WorkerSession session, int shard) {
     this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);
     this.session = session;
@@ -49,6 +52,7 @@ public final class WorkerLink {
   /** Stops the grants to this worker until its next message. */
   public void suspend(long now) {
     isSuspended = true;
+    isSilent = true;
     suspendedNanos = now;
   }
 
@@ -85,7 +89,7 @@ public final class WorkerLink {
       resizedMessageNanos = messageNanos;
       window.resize(session.getSlotCount(), leaseCount, session.getHeldLeaseCount());
     }
-    isSuspended &=
-        messageNanos - suspendedNanos <= 0 && now - suspendedNanos < MAX_SUSPENSION_NANOS;
+    isSilent &= messageNanos - suspendedNanos <= 0;
+    isSuspended &= isSilent && now - suspendedNanos < MAX_SUSPENSION_NANOS;
   }
 }

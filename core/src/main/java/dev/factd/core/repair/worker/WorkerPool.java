@@ -162,10 +162,12 @@ public final class WorkerPool {
     int failedIndex = failed == null ? -1 : offers.indexOf(failed);
     int startIndex = failedIndex < 0 ? term.random().nextInt(offers.size()) : failedIndex + 1;
     Offer unhealthy = null;
+    // An ejected worker may be the only one that works, and failing facts may use up its probes.
+    boolean ignoresEjection = failed != null && !function.hasHealthyOffer();
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
-          && offer.isUsable(now)
+          && (ignoresEjection ? offer.isCurrent() : offer.isUsable(now))
           && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)
           && offer.getSession().sink.hasRoom()) {
         if (offer.isHealthy()) {

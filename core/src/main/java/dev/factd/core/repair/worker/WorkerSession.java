@@ -31,6 +31,7 @@ public final class WorkerSession {
   private volatile int capacity = UNDECLARED;
   private volatile int slotCount = UNDECLARED;
   private volatile int heldLeaseCount;
+  private volatile boolean isReplaced;
   private volatile long grantedNanos;
   private volatile long lastMessageNanos;
 
@@ -54,6 +55,16 @@ public final class WorkerSession {
   static long toNanos(int unsignedMillis, int defaultMillis) {
     return TimeUnit.MILLISECONDS.toNanos(
         unsignedMillis == 0 ? defaultMillis : Integer.toUnsignedLong(unsignedMillis));
+  }
+
+  /** A stream is replaced while its worker has a newer one to this node. It gets no lease. */
+  public void setReplaced(boolean isReplaced) {
+    this.isReplaced = isReplaced;
+  }
+
+  /** Whether a running function may be the reason for a silence of this stream. */
+  public boolean mayBlockHeartbeats() {
+    return !hello.getHasIndependentHeartbeats() && !isReplaced;
   }
 
   /** Renews the stream's unexpired leases. */
@@ -87,7 +98,7 @@ public final class WorkerSession {
 
   /** Returns the limit on the leases of one shard, beside its {@link LeaseWindow}. */
   int getMaxLeaseCount() {
-    if (slotCount == 0) {
+    if (slotCount == 0 || isReplaced) {
       return 0;
     }
     return capacity == UNDECLARED && slotCount > 0 ? MAX_LEASE_COUNT : Math.max(0, capacity);

@@ -1,0 +1,226 @@
+package dev.factd.core.repair;
+
+import com.google.common.collect.Iterables;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.wire.ClosureHold;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.protocol.LeaderStatus;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the tasks whose work is superseded again and again, and protects them in turn: a protected
+ * task has the priority of an awaited one. If it still misses, a backlog is not the cause, and the
+ * root leader holds writes to its whole closure. See journal/bug-n86-n87-n88-r13-starvation.md.
+ */
+final class StarvedTasks {
+  /** Nearly the longest hold of a hot key. Two misses this far apart have cost a whole window. */
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  /** Covers two whole holds of 16 s, after the rest of one that had already begun. */
+  private static final long MAX_PROTECTION_NANOS = TimeUnit.SECONDS.toNanos(50);
+
+  /** After a protection has failed, the task delays no write for this long. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private static final int MAX_PROTECTED_COUNT = 256;
+  // A task that gets priority must be able to finish in one window, so few get it at a time.
+  private static final int LEASES_PER_NEW_PROTECTION = 4;
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  // Limits the time that this thread and the root leader's spend on a large set of keys.
+  private static final long REPORT_DELAY_NANOS_PER_KEY = 1_000;
+
+  private static final class Protection {
+    long startNanos;
+    boolean holdsWrites;
+    final ClosureKeys keys = new ClosureKeys();
+    // Since the keys were last collected.
+    boolean hasMissed;
+
+    Protection(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final TaskTable tasks;
+  private final LeaseTable leases;
+  private final InputResolver resolver;
+  // The next to be protected is first.
+  private final SequencedSet<Task> unprotectedTasks = new ReferenceLinkedOpenHashSet<>();
+  private final Map<Task, Protection> protections = new LinkedHashMap<>();
+  private final SequencedSet<Task> tooSlowTasks = new ReferenceLinkedOpenHashSet<>();
+  private final LongList formerlyProtected = new LongArrayList();
+  private ClosureHold hold = ClosureHold.getDefaultInstance();
+  private boolean hasChanged;
+  private long reportedNanos;
+
+  StarvedTasks(LeaderTerm term, TaskTable tasks, LeaseTable leases, InputResolver resolver) {
+    this.term = term;
+    this.tasks = tasks;
+    this.leases = leases;
+    this.resolver = resolver;
+    this.reportedNanos = term.loop().getNanoTime();
+  }
+
+  /** A key that the task depends on has changed. That costs nothing before the task's turn. */
+  void recordChange(Task task) {
+    if (task.isActive && (!task.isQueued() || task.isExpedited || task.isAwaited)) {
+      recordMiss(task);
+    }
+  }
+
+  /** A change has superseded the task's run, or the inputs for which it waited. */
+  void recordMiss(Task task) {
+    long now = term.loop().getNanoTime();
+    LeaseHistory history = task.getOrCreateHistory();
+    if (history.missCount++ == 0) {
+      history.firstMissNanos = now;
+    }
+    Protection protection = protections.get(task);
+    if (protection != null) {
+      if (!protection.holdsWrites && now - protection.startNanos >= WINDOW_NANOS) {
+        protection.holdsWrites = true;
+        protection.startNanos = now;
+      }
+      protection.hasMissed = protection.holdsWrites;
+    } else if (history.hasFailedProtection
+        && now - history.protectionEndNanos < RETRY_DELAY_NANOS) {
+      tooSlowTasks.add(task);
+      tasks.markTooSlow(task);
+    } else if (now - history.firstMissNanos >= WINDOW_NANOS) {
+      unprotectedTasks.add(task);
+    }
+  }
+
+  /** Call when the task has ended or is blocked. */
+  void clearMisses(Task task) {
+    LeaseHistory history = task.getOrCreateHistory();
+    history.missCount = 0;
+    history.isTooSlow = false;
+    unprotectedTasks.remove(task);
+    tooSlowTasks.remove(task);
+    endProtection(task);
+  }
+
+  private void endProtection(Task task) {
+    Protection protection = protections.remove(task);
+    if (protection != null) {
+      hasChanged |= protection.holdsWrites;
+      // The task may be changing its state, which a change of its priority must not interrupt.
+      formerlyProtected.add(task.hash);
+    }
+  }
+
+  /** Starts and ends protections, and adds the keys to hold to {@code report} if that is due. */
+  void tick(long now, RepairReport.Builder report) {
+    formerlyProtected.forEach((long hash) -> tasks.updateWaiterCount(hash, -1));
+    formerlyProtected.clear();
+    if (now - reportedNanos < REPORT_DELAY_NANOS_PER_KEY * hold.getKeyHashesCount()) {
+      return;
+    }
+    int keyCount = 0;
+    for (Task task : List.copyOf(protections.keySet())) {
+      keyCount += updateProtection(task, now);
+    }
+    if (keyCount < ClosureKeys.MAX_COUNT && !unprotectedTasks.isEmpty()) {
+      startProtections(now);
+    }
+    if (hasChanged) {
+      hold = createHold();
+    }
+    if (hasChanged || (keyCount > 0 && now - reportedNanos >= REPORT_INTERVAL_NANOS)) {
+      hasChanged = false;
+      reportedNanos = now;
+      report.setClosureHold(hold);
+    }
+  }
+
+  private void startProtections(long now) {
+    long newCount =
+        protections.values().stream()
+            .filter(
+                protection ->
+                    !protection.holdsWrites && now - protection.startNanos < 2 * WINDOW_NANOS)
+            .count();
+    for (;
+        newCount <= leases.getCount() / LEASES_PER_NEW_PROTECTION
+            && protections.size() < MAX_PROTECTED_COUNT
+            && !unprotectedTasks.isEmpty();
+        newCount++) {
+      Task task = unprotectedTasks.removeFirst();
+      protections.put(task, new Protection(now));
+      tasks.updateWaiterCount(task.hash, 1);
+    }
+  }
+
+  /** Returns the number of keys that are held for the task. */
+  private int updateProtection(Task task, long now) {
+    Protection protection = Objects.requireNonNull(protections.get(task));
+    if (now - protection.startNanos >= MAX_PROTECTION_NANOS) {
+      task.getOrCreateHistory().hasFailedProtection = protection.holdsWrites;
+      task.getOrCreateHistory().protectionEndNanos = now;
+      endProtection(task);
+      return 0;
+    }
+    if (protection.hasMissed) {
+      protection.hasMissed = false;
+      int previousCount = protection.keys.getHashes().size();
+      collectKeys(task, protection.keys);
+      hasChanged |= protection.keys.getHashes().size() > previousCount;
+      if (task.state == Task.State.LEASED) {
+        leases.preemptIfSuperseded(task);
+      }
+    }
+    return protection.keys.getHashes().size();
+  }
+
+  /** Adds the closure of the last commit, and that of each input which the next run may read. */
+  private void collectKeys(Task task, ClosureKeys keys) {
+    FactRecord record = Objects.requireNonNull(term.log().getLatest(task.hash));
+    keys.addRecord(record, term.store().getSegments());
+    keys.addKey(task.function.getHash());
+    for (InputRef input : task.hints != null ? task.hints : record.getInputs()) {
+      keys.addKey(input.getHash());
+      if (input.isFact()) {
+        resolver.forEachKnownCommit(input, keys::addRecord);
+      }
+    }
+    keys.forgetSegments();
+  }
+
+  private ClosureHold createHold() {
+    ClosureHold.Builder next = ClosureHold.newBuilder().setShard(term.shard());
+    if (Iterables.any(protections.values(), protection -> protection.keys.isFull())) {
+      return next.setHoldsAllKeys(true).build();
+    }
+    LongSet hashes = new LongOpenHashSet();
+    protections.values().forEach(protection -> hashes.addAll(protection.keys.getHashes()));
+    if (hashes.size() > 2 * ClosureKeys.MAX_COUNT) {
+      return next.setHoldsAllKeys(true).build();
+    }
+    hashes.forEach((long hash) -> next.addKeyHashes(hash));
+    return next.build();
+  }
+
+  void fillStatus(LeaderStatus.Builder status) {
+    status.setTooSlowCount(tooSlowTasks.size());
+    if (!tooSlowTasks.isEmpty()) {
+      FactRecord record =
+          Objects.requireNonNull(term.log().getLatest(tooSlowTasks.getFirst().hash));
+      status.setTooSlowKey(record.getKeyText());
+    }
+  }
+}

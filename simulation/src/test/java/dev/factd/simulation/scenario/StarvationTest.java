@@ -1,0 +1,223 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.RepairState;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Under 50 writes a second, every fact commits within a bound if its repair fits into one hold. */
+class StarvationTest {
+  private static final int WRITE_INTERVAL_MILLIS = 20;
+
+  /** The longest time for which any fact had no commit, and the holds of the writes. */
+  private record ChurnResult(int longestGapMillis, IntSummaryStatistics holdMillis) {}
+
+  /** The 200 quotes need 2.5 s on the worker's 16 slots. */
+  @SeededTest
+  void totalOfManyQuotesCommitsUnderOneRate(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = createKeys("quote/", 200);
+      keys.forEach(key -> defineFact(context, key, 200, Key.ofEvidence("rate")));
+      defineFact(context, "total", 1, keys.stream().map(Key::ofFact).toArray(Key[]::new));
+      keys.add("total");
+      startRepairs(context, keys);
+
+      assertThat(runChurn(context, 25, keys, _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(12_000);
+    }
+  }
+
+  @SeededTest
+  void newFactBehindAWideInputCommits(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      defineFact(context, "basket", 1, createEvidenceKeys(createKeys("rate/", 50)));
+      startRepairs(context, List.of("basket"));
+      runChurn(context, 1, List.of(), _ -> List.of("rate/7"));
+      defineFact(context, "report", 300, Key.ofFact("basket"));
+
+      assertThat(runChurn(context, 12, List.of("report"), _ -> List.of("rate/7")).longestGapMillis)
+          .isLessThan(4_000);
+    }
+  }
+
+  @SeededTest
+  void chainCommitsWhileItsManyRatesChangeInTurn(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      List<String> rates = createKeys("rate/", 600);
+      defineFact(context, "level/0", 500, createEvidenceKeys(rates));
+      List<String> keys = defineChain(context, 5, 500);
+      startRepairs(context, keys);
+
+      assertThat(
+              runChurn(context, 20, keys, index -> List.of(rates.get(index % rates.size())))
+                  .longestGapMillis)
+          .isLessThan(7_000);
+    }
+  }
+
+  @Test
+  void factCommitsWhileEachWriteHasMoreThan1024Changes() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> rates = createKeys("rate/", 1_100);
+      defineFact(context, "level/0", 150, Key.ofEvidence("rate/5"));
+      List<String> keys = defineChain(context, 10, 150);
+      startRepairs(context, keys);
+
+      assertThat(
+              runChurn(context, 8, keys, index -> index % 10 == 0 ? rates : List.of("unread"))
+                  .longestGapMillis)
+          .isLessThan(5_000);
+    }
+  }
+
+  @SeededTest
+  void functionOfTwelveSecondsCommits(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      defineFact(context, "risk", 12_000, Key.ofEvidence("rate"));
+      startRepairs(context, List.of("risk"));
+
+      assertThat(runChurn(context, 40, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(32_000);
+    }
+  }
+
+  /** Only facts of different chains are slow, one at each depth. */
+  @SeededTest
+  void slowFactsAtEachDepthDoNotAddUpToALongHold(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.functionVersions.put("risk", 1);
+      defineFact(context, "level/0", 1, Key.ofEvidence("rate"));
+      List<String> keys = defineChain(context, 8, 1);
+      for (int index = 0; index < 150; index++) {
+        Program.Step read = new Program.Read(Key.ofFact("level/" + (index < 8 ? index : 0)));
+        context.defineFact(
+            "risk/" + index,
+            new Program("risk", List.of(read), Integer.MAX_VALUE, 400 * MILLISECOND));
+        keys.add("risk/" + index);
+      }
+      startRepairs(context, keys);
+
+      ChurnResult result = runChurn(context, 20, keys, _ -> List.of("rate"));
+
+      assertThat(result.holdMillis.getMax()).isLessThan(2_500);
+      assertThat(result.longestGapMillis).isLessThan(12_000);
+    }
+  }
+
+  @SeededTest
+  void starvedFactDelaysNoOtherKeyAndObeysTheLimitOfAWrite(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      defineFact(context, "risk", 12_000, Key.ofEvidence("rate"), Key.ofEvidence("fee"));
+      startRepairs(context, List.of("risk"));
+      runChurn(context, 5, List.of(), _ -> List.of("rate"));
+
+      assertThat(measureHold(context, "unread", 5_000)).isZero();
+      assertThat(measureHold(context, "fee", 3_000)).isBetween(3_000, 3_020);
+      assertThat(measureHold(context, "rate", 0)).isZero();
+    }
+  }
+
+  @Test
+  void chainThatExceedsTheLongestHoldIsReportedAndCommitsWhenTheWritesStop() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFact(context, "level/0", 9_000, Key.ofEvidence("rate"));
+      startRepairs(context, defineChain(context, 2, 9_000));
+
+      ChurnResult result = runChurn(context, 80, List.of(), _ -> List.of("rate"));
+
+      assertThat(result.holdMillis.getMax()).isBetween(15_000, 16_020);
+      assertThat(context.explainFact("level/1").getRepairState())
+          .isEqualTo(RepairState.REPAIR_STATE_TOO_SLOW);
+      assertThat(getLeaderStatus(context))
+          .extracting(LeaderStatus::getTooSlowCount, LeaderStatus::getTooSlowKey)
+          .containsExactly(1L, "level/1");
+      context.waitUntil(context.transport::isIdle);
+      context.waitUntilValid("level/1");
+      assertThat(getLeaderStatus(context).getTooSlowCount()).isZero();
+    }
+  }
+
+  private static LeaderStatus getLeaderStatus(TestCluster context) {
+    return context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getLeader();
+  }
+
+  private static int measureHold(TestCluster context, String key, int maxHoldMillis) {
+    WriteRequest.Builder write =
+        WriteRequest.newBuilder().addChanges(Writer.createPut(key, 0)).setMaxHoldMs(maxHoldMillis);
+    return context
+        .waitFor(context.getApi(0).write(context.writer.assignWriteId(write)))
+        .getHeldMs();
+  }
+
+  private static List<String> createKeys(String prefix, int count) {
+    return new ArrayList<>(IntStream.range(0, count).mapToObj(index -> prefix + index).toList());
+  }
+
+  private static Key[] createEvidenceKeys(List<String> names) {
+    return names.stream().map(Key::ofEvidence).toArray(Key[]::new);
+  }
+
+  private static void defineFact(
+      TestCluster context, String key, long computeMillis, Key... inputs) {
+    context.defineFact(key, createProgram(Integer.MAX_VALUE, computeMillis, inputs));
+  }
+
+  /** Defines the levels after {@code level/0}, and returns the keys of all levels. */
+  private static List<String> defineChain(TestCluster context, int length, long computeMillis) {
+    List<String> keys = createKeys("level/", length);
+    for (int level = 1; level < length; level++) {
+      defineFact(context, keys.get(level), computeMillis, Key.ofFact(keys.get(level - 1)));
+    }
+    return keys;
+  }
+
+  private static void startRepairs(TestCluster context, List<String> keys) {
+    context.startWorker();
+    context.waitUntil(
+        () ->
+            keys.stream().noneMatch(key -> context.cluster.getHistory().getNotices(key).isEmpty()));
+  }
+
+  /** Puts a new value for the keys that {@code selectKeys} returns for each write's index. */
+  private static ChurnResult runChurn(
+      TestCluster context,
+      int seconds,
+      List<String> factKeys,
+      IntFunction<List<String>> selectKeys) {
+    IntSummaryStatistics holdMillis = new IntSummaryStatistics();
+    Map<String, Integer> noticeCounts = new HashMap<>();
+    Map<String, Integer> commitMillis = new HashMap<>();
+    int longestGapMillis = 0;
+    for (int millis = 0; millis < 1_000 * seconds; millis += WRITE_INTERVAL_MILLIS) {
+      WriteRequest.Builder write = WriteRequest.newBuilder();
+      long value = context.scheduler.getTimeNanos();
+      selectKeys
+          .apply(millis / WRITE_INTERVAL_MILLIS)
+          .forEach(key -> write.addChanges(Writer.createPut(key, value)));
+      context.writer.sendWrite(write, response -> holdMillis.accept(response.getHeldMs()));
+      context.runFor(WRITE_INTERVAL_MILLIS);
+      for (String key : factKeys) {
+        Integer count = context.cluster.getHistory().getNotices(key).size();
+        if (!count.equals(noticeCounts.put(key, count))) {
+          commitMillis.put(key, millis);
+        }
+        longestGapMillis = Math.max(longestGapMillis, millis - commitMillis.getOrDefault(key, 0));
+      }
+    }
+    return new ChurnResult(longestGapMillis, holdMillis);
+  }
+}
