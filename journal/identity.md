@@ -45,7 +45,7 @@ rule can accept one and refuse the other. A grace period in which newer members 
 run. I chose the wait, because the other outcome is a wrong answer. The simulation's fault injector now acts as that operator.
 
 One case remains, and demotion adds to it: two nodes that demoted the third, and were then dropped by `--force-members` on the third,
-can restart without it. That is exactly the restart that demotion permits.
+can restart without it. That is exactly the restart that demotion permits. A [later wait](bug-r1-dropped-nodes.md) closed it.
 
 These rules replaced the planner's wait for lagging root voters with its heartbeat field, the extra query for a partly copied log, the
 separate case of all voters being empty, and the survivor list in the barrier and the layout controller. I had expected to

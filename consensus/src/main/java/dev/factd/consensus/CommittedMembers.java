@@ -8,9 +8,19 @@ import java.util.List;
  *
  * @param targetVoters the voters of a change that may have committed since, or empty
  * @param replicaCount the number of voters that the group is meant to have
+ * @param awaitsDemotedVoters whether voters that have all restarted also wait for a demoted one
  */
 public record CommittedMembers(
-    Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
+    Members members,
+    LogPosition position,
+    List<Integer> targetVoters,
+    int replicaCount,
+    boolean awaitsDemotedVoters) {
+  public CommittedMembers(
+      Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
+    this(members, position, targetVoters, replicaCount, false);
+  }
+
   /** Replica counts are odd, so an even number of voters includes one that is being replaced. */
   public CommittedMembers(Members members, LogPosition position) {
     this(members, position, List.of(), (members.voters().size() - 1) | 1);

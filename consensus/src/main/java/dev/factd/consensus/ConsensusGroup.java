@@ -25,6 +25,9 @@ public interface ConsensusGroup {
    */
   long getVotingTerm();
 
+  /** Returns the last index, of any entry or snapshot, that was handed to the state machine. */
+  long getAppliedIndex();
+
   /** Returns what recovery waits for, or an empty string if the replica has caught up. */
   String describeRecovery();
 

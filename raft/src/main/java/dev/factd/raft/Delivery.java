@@ -30,6 +30,7 @@ final class Delivery {
   private final GroupThread thread;
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
+  private volatile long reportedIndex;
   private LogPosition appliedPosition = LogPosition.EMPTY;
   private @Nullable LogPosition catchUpTarget;
   private boolean isLeader;
@@ -78,6 +79,7 @@ final class Delivery {
 
   /** Records that all entries through {@code position} have been handed over. */
   void reportApplied(LogPosition position) {
+    reportedIndex = position.index();
     if (!isCaughtUp) {
       execute(
           () -> {
@@ -85,6 +87,11 @@ final class Delivery {
             checkCatchUpTarget();
           });
     }
+  }
+
+  /** Any thread may call it. */
+  long getReportedIndex() {
+    return reportedIndex;
   }
 
   void setCatchUpTarget(LogPosition target) {

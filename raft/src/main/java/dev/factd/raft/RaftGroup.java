@@ -161,6 +161,12 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   @Override
+  public long getAppliedIndex() {
+    Replica openReplica = replica;
+    return openReplica == null ? 0 : openReplica.getAppliedIndex();
+  }
+
+  @Override
   public String describeRecovery() {
     Replica openReplica = replica;
     if (isStopped()) {

@@ -82,7 +82,8 @@ final class RejoinDriver implements Rejoin.Host {
             known.members(),
             LogPosition.max(known.position(), new LogPosition(1, 1)),
             known.targetVoters(),
-            known.replicaCount())
+            known.replicaCount(),
+            known.awaitsDemotedVoters())
         : known;
   }
 

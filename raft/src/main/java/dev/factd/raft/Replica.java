@@ -211,6 +211,11 @@ final class Replica {
   }
 
   /** Any thread may call it. */
+  long getAppliedIndex() {
+    return delivery.getReportedIndex();
+  }
+
+  /** Any thread may call it. */
   String describeRecovery() {
     return delivery.isCaughtUp() ? "" : rejoin.getDescription();
   }

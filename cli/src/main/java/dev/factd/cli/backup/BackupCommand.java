@@ -3,6 +3,7 @@ package dev.factd.cli.backup;
 import dev.factd.cli.common.ConnectionOptions;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.OutputCommand;
+import dev.factd.cli.common.Text;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
@@ -175,7 +176,7 @@ public final class BackupCommand {
         summary.factCount(),
         summary.shardCount(),
         summary.danglingCount(),
-        summary.subscriptionNames());
+        summary.subscriptionNames().stream().map(Text::escapeControls).toList());
   }
 
   private static Map<String, Object> toObject(BackupSummary summary) {

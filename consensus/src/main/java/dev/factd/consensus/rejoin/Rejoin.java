@@ -422,6 +422,14 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
+    Set<Integer> demotedVoters = listAwaitedDemotedVoters();
+    if (!demotedVoters.isEmpty()) {
+      return new Wait(
+          "all voters have restarted; waiting for the demoted nodes "
+              + demotedVoters
+              + ", which may have continued the cluster with --force-members; start them, or see --trust-disk",
+          demotedVoters);
+    }
     // Voters that are not restored may all have forgotten the change to the target voters. A new
     // voter has caught up before its promotion, so its log shows the change.
     Set<Integer> targets = round.listSilentNodes(knownMembers.targetVoters());
@@ -437,6 +445,22 @@ public final class Rejoin {
           targets);
     }
     return null;
+  }
+
+  /**
+   * Returns the silent demoted voters if no voter has kept running. The group may then have been
+   * down, and an operator may have forced a demoted one to continue without the others.
+   */
+  private Set<Integer> listAwaitedDemotedVoters() {
+    Set<Integer> voters = newestState.membership().listAllVoters();
+    if (!knownMembers.awaitsDemotedVoters()
+        || voters.size() >= knownMembers.replicaCount()
+        || voters.stream().anyMatch(round::hasRestoredReply)) {
+      return Set.of();
+    }
+    Set<Integer> silentNodes = round.listSilentNodes(knownMembers.members().voters());
+    silentNodes.removeAll(voters);
+    return silentNodes;
   }
 
   /** Empty voters that form a majority may only found a group, and only if no learner has a log. */

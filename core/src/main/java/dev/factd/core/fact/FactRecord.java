@@ -92,10 +92,11 @@ public final class FactRecord {
     return new FactRecord(hash, marked, dictionary);
   }
 
-  /** Withdraws the value of a commit that is not yet withdrawn. The result has a stale mark. */
+  /** Withdraws any value, and replaces an earlier withdrawal. The result has a stale mark. */
   public FactRecord withWithdrawal(long withdrawalVersion) {
+    int length = bytes.length - (isWithdrawn() ? Long.BYTES : 0);
     byte[] withdrawn =
-        new ByteWriter().writeRaw(bytes, 0, bytes.length).writeLong(withdrawalVersion).takeBytes();
+        new ByteWriter().writeRaw(bytes, 0, length).writeLong(withdrawalVersion).takeBytes();
     withdrawn[0] = STALE_MARK_FLAG | WITHDRAWN_FLAG;
     return new FactRecord(hash, withdrawn, dictionary);
   }

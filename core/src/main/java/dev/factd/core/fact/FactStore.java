@@ -60,6 +60,10 @@ public final class FactStore {
     return evidence.getRevision();
   }
 
+  public long getRecoveryEpoch() {
+    return evidence.getRecoveryEpoch();
+  }
+
   public long getSweptRevision() {
     return sweptRevision;
   }

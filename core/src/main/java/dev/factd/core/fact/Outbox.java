@@ -59,6 +59,7 @@ public final class Outbox {
   // The subscriptions that a restore has interrupted. They get no notices until they are deleted.
   private final SortedSet<String> unsynchronizedNames = new TreeSet<>();
   private final SubscriptionChanges changes = new SubscriptionChanges();
+  private final VersionGaps gaps = new VersionGaps();
   private boolean isRestored;
   private long lastVersion;
   // Any thread may read it.
@@ -71,6 +72,11 @@ public final class Outbox {
   /** Returns the version of the shard's last commit or delete. */
   public long getLastVersion() {
     return lastVersion;
+  }
+
+  /** Returns the number of commits, withdrawals and deletes after a subscription's cursor. */
+  public long countVersionsAfter(long cursor) {
+    return lastVersion - cursor - gaps.countSkippedAfter(cursor);
   }
 
   public long getByteCount() {
@@ -197,10 +203,16 @@ public final class Outbox {
   }
 
   void appendNotices(long newLastVersion, byte[] encodedBatch) {
-    lastVersion = newLastVersion;
     if (!subscriptions.isEmpty()) {
-      log.appendChunk(newLastVersion, encodedBatch);
+      appendChunk(lastVersion, newLastVersion, encodedBatch);
     }
+    lastVersion = newLastVersion;
+  }
+
+  /** {@code previousVersion} is 0 for the first chunk of a snapshot or an import. */
+  private void appendChunk(long previousVersion, long chunkVersion, byte[] chunk) {
+    gaps.addBatch(Math.max(previousVersion, getTrimVersion()), chunkVersion);
+    log.appendChunk(chunkVersion, chunk);
   }
 
   void subscribe(
@@ -259,8 +271,13 @@ public final class Outbox {
   }
 
   private void trimLog() {
+    log.trimThrough(getTrimVersion());
+    gaps.trimThrough(getTrimVersion());
+  }
+
+  private long getTrimVersion() {
     Subscription slowest = findSlowestSubscription();
-    log.trimThrough(slowest == null ? lastVersion : slowest.cursor());
+    return slowest == null ? lastVersion : slowest.cursor();
   }
 
   /** Continues after {@code baseVersion}, with {@code names} unsynchronized and no cursors. */
@@ -339,8 +356,10 @@ public final class Outbox {
       splitState = SplitState.decode(input.readNBytes(input.readInt()));
     }
     readSubscriptions(input);
+    long previousVersion = 0;
     for (long version = input.readLong(); version != 0; version = input.readLong()) {
-      log.appendChunk(version, input.readNBytes(input.readInt()));
+      appendChunk(previousVersion, version, input.readNBytes(input.readInt()));
+      previousVersion = version;
     }
   }
 

@@ -51,9 +51,9 @@ public final class RecordEncoder {
     return writeCommit(hash, new Commit(0, 0, 0, 0, 0, 0, ByteString.EMPTY, Closure.EMPTY, hints));
   }
 
-  /** Replaces the definition. The last commit is kept, and is stale. */
+  /** Replaces the definition. The last commit or withdrawal is kept, and is stale. */
   public FactRecord redefine(FactRecord record, Definition definition, long revision) {
-    if (!record.isCommitted()) {
+    if (!record.isCommitted() && !record.isWithdrawn()) {
       return create(record.getHash(), definition, revision);
     }
     byte[] bytes = record.getBytes();

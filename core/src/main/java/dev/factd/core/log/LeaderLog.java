@@ -1,5 +1,6 @@
 package dev.factd.core.log;
 
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
@@ -167,10 +168,7 @@ public final class LeaderLog {
    */
   public boolean withdrawFact(long hash, long revision) {
     FactRecord record = getLatest(hash);
-    if (record == null
-        || !record.isCommitted()
-        || record.isWithdrawn()
-        || store.isCurrent(record)) {
+    if (record == null || !mayBeCached(record) || store.isCurrent(record)) {
       return false;
     }
     writeFact(
@@ -181,6 +179,16 @@ public final class LeaderLog {
             .setRevision(revision)
             .setIsWithdrawn(true));
     return true;
+  }
+
+  /** Whether a subscriber may hold a value of the fact, also from a commit that a recovery lost. */
+  private boolean mayBeCached(FactRecord record) {
+    if (record.isWithdrawn()) {
+      // An epoch raises both counters, and ordinary commits raise only the versions.
+      long publicTerm = term + store.getSplitState().termOffset();
+      return RecoveryEpoch.isBetween(record.getVersion(), Math.min(publicTerm, getNextVersion()));
+    }
+    return record.isCommitted() || record.getDefinitionRevision() < store.getRecoveryEpoch();
   }
 
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */

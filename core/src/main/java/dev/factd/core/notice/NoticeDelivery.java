@@ -293,7 +293,7 @@ public final class NoticeDelivery {
               .setName(subscription.name())
               .setPrefix(subscription.prefix())
               .setIncludeValues(subscription.includesValues())
-              .setLagCount(outbox.getLastVersion() - subscription.cursor());
+              .setLagCount(outbox.countVersionsAfter(subscription.cursor()));
       NoticeFeed feed = feeds.get(subscription.name());
       if (feed != null) {
         feed.fillStatus(entry, loop.getNanoTime());

@@ -12,14 +12,13 @@ public final class ReplicaStatuses {
    * A leader reports the term that it leads. It may already have voted in a later one, which
    * another node leads.
    */
-  public static ReplicaStatus describeReplica(
-      ConsensusGroup group, @Nullable Long leaderTerm, long appliedIndex) {
+  public static ReplicaStatus describeReplica(ConsensusGroup group, @Nullable Long leaderTerm) {
     long term = group.getVotingTerm();
     long followerTerm = term == ConsensusGroup.RECOVERING ? 0 : term;
     return ReplicaStatus.newBuilder()
         .setIsLeader(leaderTerm != null)
         .setTerm(leaderTerm != null ? leaderTerm : followerTerm)
-        .setAppliedIndex(appliedIndex)
+        .setAppliedIndex(group.getAppliedIndex())
         .setIsRecovering(term == ConsensusGroup.RECOVERING)
         .setRecoveryDetail(group.describeRecovery())
         .build();

@@ -61,7 +61,6 @@ public final class RootReplica implements StateMachine {
   private List<Integer> acceptedLossShards = List.of();
   private Members members = new Members(List.of(), List.of());
   private long leaderStartRevision;
-  private long appliedIndex;
   private boolean isCaughtUp;
 
   /**
@@ -123,7 +122,9 @@ public final class RootReplica implements StateMachine {
             new Members(members.voters(), List.copyOf(learners)),
             LogPosition.EMPTY,
             List.of(),
-            layout.getReplicaCount());
+            layout.getReplicaCount(),
+            // No shard serves without a barrier, so only this group must rule out a recovery.
+            true);
     group =
         environment
             .getConsensusFactory()
@@ -274,9 +275,7 @@ public final class RootReplica implements StateMachine {
       return;
     }
     status
-        .setRoot(
-            ReplicaStatuses.describeReplica(
-                group, leader == null ? null : leader.term, appliedIndex))
+        .setRoot(ReplicaStatuses.describeReplica(group, leader == null ? null : leader.term))
         .setTombstoneCount(state.table.getTombstoneCount());
     if (leader != null) {
       leader.coalescer.fillStatus(status);
@@ -285,7 +284,6 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void applyEntry(long logIndex, long term, byte[] payload) {
-    appliedIndex = logIndex;
     if (!RootLeader.isReservedIndex(payload)) {
       feed.receiveEntry(
           FeedEntry.newBuilder()

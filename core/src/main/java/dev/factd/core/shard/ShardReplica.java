@@ -57,7 +57,6 @@ public final class ShardReplica implements StateMachine {
   private volatile CommittedMembers members;
   private volatile boolean isCaughtUp;
   private volatile ReachedTarget reachedTarget = new ReachedTarget(0, LogPosition.EMPTY);
-  private long appliedIndex;
 
   public ShardReplica(
       int shard, CommittedMembers members, ShardHost host, EventLoop loop, long randomSeed) {
@@ -278,8 +277,7 @@ public final class ShardReplica implements StateMachine {
         ShardStatus.newBuilder()
             .setShard(shard)
             .setReplica(
-                ReplicaStatuses.describeReplica(
-                    getGroup(), current == null ? null : current.term, appliedIndex))
+                ReplicaStatuses.describeReplica(getGroup(), current == null ? null : current.term))
             .setFactCount(store.getTable().getSize())
             .setMemoryBytes(
                 store.getMemoryBytes()
@@ -292,7 +290,6 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void applyEntry(long logIndex, long term, byte[] payload) {
-    appliedIndex = logIndex;
     long termOffset = store.getSplitState().termOffset();
     ShardEntry.apply(payload, term, store);
     ShardLeader current = leader;

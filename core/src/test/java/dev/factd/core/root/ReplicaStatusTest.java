@@ -11,17 +11,22 @@ class ReplicaStatusTest {
   private final ConsensusGroup groupInTerm4 =
       Reflection.newProxy(
           ConsensusGroup.class,
-          (_, method, _) -> method.getName().equals("getVotingTerm") ? (Object) 4L : "");
+          (_, method, _) ->
+              switch (method.getName()) {
+                case "getVotingTerm" -> 4L;
+                case "getAppliedIndex" -> 0L;
+                default -> "";
+              });
 
   @Test
   void leaderThatHasVotedForItsSuccessorReportsTheTermThatItLeads() {
-    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, 3L, 0))
+    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, 3L))
         .isEqualTo(ReplicaStatus.newBuilder().setIsLeader(true).setTerm(3).build());
   }
 
   @Test
   void followerReportsItsVotingTerm() {
-    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, null, 0))
+    assertThat(ReplicaStatuses.describeReplica(groupInTerm4, null))
         .isEqualTo(ReplicaStatus.newBuilder().setTerm(4).build());
   }
 }

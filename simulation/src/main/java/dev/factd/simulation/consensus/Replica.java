@@ -144,6 +144,11 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return applier.getPosition().index();
+  }
+
+  @Override
   public String describeRecovery() {
     return hasCaughtUp() ? "" : rejoin.describeWait();
   }

@@ -32,12 +32,34 @@ class DemotionTest {
         assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
       }
       context.cluster.crashNode(0);
-      context.cluster.crashNode(1);
       startAndWaitUntilReady(context, 0, 1);
       assertThat(context.explainFact("quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
 
       startAndWaitUntilReady(context, 2);
       assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  /** While both were down, an operator may have forced node 2 to continue without them. */
+  @SeededTest
+  void votersThatHaveAllRestartedWaitForTheDemotedNode(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.crashNode(2);
+      context.runFor(10_000);
+      long version = putRate(context);
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+      context.cluster.startNode(0);
+      context.cluster.startNode(1);
+
+      context.runFor(15_000);
+
+      for (int nodeId : List.of(0, 1)) {
+        assertThat(getStatus(context, nodeId).getRoot().getRecoveryDetail())
+            .contains("waiting for the demoted nodes [2]");
+      }
+      startAndWaitUntilReady(context, 0, 1, 2);
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
   }
 

@@ -66,6 +66,7 @@ class BackupFilesTest {
             .addServerArguments("--shards=2", "--sweep-interval-ms=50");
     try (LocalCluster cluster = startCluster(builder);
         FactdClient client = FactdClient.connect(createOptions(cluster))) {
+      client.subscribe("audit\u001b[2J", "");
       try (Worker _ = startWorker(cluster)) {
         client.put("rate", toBytes(1));
         defineFacts(client, KEYS, "chain");
@@ -122,6 +123,12 @@ class BackupFilesTest {
           .hasMessageContaining("another backup is writing");
     }
     assertThat(target).isEmptyDirectory();
+  }
+
+  @Test
+  void summaryEscapesTheControlCharactersOfASubscriptionName() {
+    assertThat(runFactd("backup", "verify", backup.toString()).assertStatus(0).output())
+        .containsIgnoringCase("audit\\u001b[2J");
   }
 
   @Test

@@ -4,15 +4,19 @@ import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalNode;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that a recovery has dropped, and that were only paused. */
 class DroppedNodeTest {
@@ -22,28 +26,10 @@ class DroppedNodeTest {
   @ConcurrentTest
   void clientThatHasSeenTheRecoveryRefusesTheirAnswers() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
-      LocalNode survivor = cluster.getProcesses().getNode(0);
-      List<LocalNode> droppedNodes = cluster.getProcesses().getNodes().subList(1, 3);
-      FactdClient client = cluster.getClient();
-      client.put("rate", encodeNumber(1));
-      survivor.kill();
-      for (LocalNode node : droppedNodes) {
-        node.pause();
-      }
-      survivor.restart("--force-members=0");
-      // An attempt may wait in the socket of a paused node, which applies it when it resumes.
-      client.put("fee", encodeNumber(2));
-      survivor.kill();
-      for (LocalNode node : droppedNodes) {
-        node.resume();
-      }
+      recoverWithoutPausedNodes(cluster);
+      assertThat(readRateWithNewClient(cluster)).isEqualTo(encodeNumber(1));
 
-      ClientOptions options = ClientOptions.of(droppedNodes.getFirst().getEndpoint());
-      try (FactdClient newClient = FactdClient.connect(options.withTimeout(TIMEOUT))) {
-        assertThat(newClient.get("rate").getValue()).isEqualTo(encodeNumber(1));
-      }
-
-      FactdClient view = client.withTimeout(Duration.ofSeconds(1));
+      FactdClient view = cluster.getClient().withTimeout(Duration.ofSeconds(1));
       for (Runnable call :
           List.<Runnable>of(
               () -> view.get("rate"), () -> view.lookup("quote"), view::getTopology)) {
@@ -55,6 +41,43 @@ class DroppedNodeTest {
                     .getMessage()
                     .contains("the node has recovery epoch 0, and the client has seen"));
       }
+    }
+  }
+
+  @ConcurrentTest
+  @ExpectedToFail("Nodes that never restarted cannot tell a recovery from a partition")
+  void newClientGetsNoAnswerFromThem() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      recoverWithoutPausedNodes(cluster);
+
+      assertThatThrownBy(() -> readRateWithNewClient(cluster))
+          .isInstanceOf(RetryableException.class);
+    }
+  }
+
+  /** Only the survivor, node 0, has the record "fee". It is down afterwards. */
+  private static void recoverWithoutPausedNodes(TestCluster cluster) throws IOException {
+    LocalNode survivor = cluster.getProcesses().getNode(0);
+    List<LocalNode> droppedNodes = cluster.getProcesses().getNodes().subList(1, 3);
+    FactdClient client = cluster.getClient();
+    client.put("rate", encodeNumber(1));
+    survivor.kill();
+    for (LocalNode node : droppedNodes) {
+      node.pause();
+    }
+    survivor.restart("--force-members=0");
+    // An attempt may wait in the socket of a paused node, which applies it when it resumes.
+    client.put("fee", encodeNumber(2));
+    survivor.kill();
+    for (LocalNode node : droppedNodes) {
+      node.resume();
+    }
+  }
+
+  private static ByteString readRateWithNewClient(TestCluster cluster) {
+    ClientOptions options = ClientOptions.of(cluster.getProcesses().getNode(1).getEndpoint());
+    try (FactdClient client = FactdClient.connect(options.withTimeout(TIMEOUT))) {
+      return client.get("rate").getValue();
     }
   }
 

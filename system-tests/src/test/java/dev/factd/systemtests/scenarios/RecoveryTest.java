@@ -18,14 +18,18 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.ShardStatus;
 import dev.factd.systemtests.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recovery flags, and the nodes and data directories that return after a recovery. */
 class RecoveryTest {
@@ -189,6 +193,80 @@ class RecoveryTest {
       client.put("rate", encodeNumber(7));
       try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
         cluster.waitForValues(keys, 7);
+      }
+    }
+  }
+
+  /** The old disk has a withdrawal of "quote", and only the definition of "quote/new". */
+  @ConcurrentTest
+  void failureAfterARecoveryWithdrawsALostCommit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      LocalNode node = cluster.getProcesses().getNode(0);
+      List<String> keys = List.of("quote", "quote/new");
+      client.subscribe("quote", "quote");
+      client.put("rate", encodeNumber(1));
+      client.define(createDefinition("quote", "copy"));
+      long version = repairQuote(cluster, 1);
+      try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
+        client.delete("rate");
+        waitUntil("quote is withdrawn", () -> client.lookup("quote").getVersion() > version);
+        client.define(createDefinition("quote/new", "copy"));
+        node.saveDataDirectory();
+        client.put("rate", encodeNumber(2));
+        long lostVersion = Collections.max(cluster.waitForValues(keys, 2).values());
+
+        node.restoreDataDirectory();
+        node.restart("--trust-disk");
+
+        NoticeRecorder notices = new NoticeRecorder();
+        try (var _ = client.consume("quote", notices)) {
+          for (String key : keys) {
+            waitUntilAsserted(
+                () ->
+                    assertThat(notices.getNotices(key))
+                        .filteredOn(notice -> notice.getVersion() > lostVersion)
+                        .singleElement()
+                        .matches(Notice::getIsWithdrawn));
+          }
+        }
+        client.put("rate", encodeNumber(3));
+        waitUntil(
+            "the facts are repaired",
+            () ->
+                client.lookupAll(keys).stream()
+                    .allMatch(result -> result.getValue().equals(encodeNumber(3))));
+      }
+    }
+  }
+
+  /** A snapshot that covers the whole log leaves the replica no entry to apply. */
+  @ConcurrentTest
+  void appliedIndexIncludesTheSnapshotOfAnEpoch() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      node.restart("--trust-disk");
+      cluster.getProcesses().waitUntilReady(TIMEOUT);
+
+      ShardStatus shard = cluster.getClient().getNodeStatus().getShards(0);
+
+      assertThat(shard.getReplica().getAppliedIndex())
+          .isGreaterThanOrEqualTo(shard.getLastVersion());
+    }
+  }
+
+  @ConcurrentTest
+  @ExpectedToFail(
+      "The first start of a single node and a start on a wiped disk have the same input")
+  void singleFoundingNodeWithAnEmptyDiskFoundsNoNewCluster() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      cluster.getClient().put("rate", encodeNumber(1));
+      node.wipe();
+      node.restart();
+
+      try (FactdClient client = FactdClient.connect(cluster.getOptions())) {
+        assertThatThrownBy(() -> client.get("rate")).isInstanceOf(RetryableException.class);
       }
     }
   }
