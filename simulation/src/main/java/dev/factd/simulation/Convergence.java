@@ -5,15 +5,19 @@ import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.client.Writer;
@@ -25,9 +29,11 @@ import dev.factd.simulation.oracle.FinalState;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a cluster without faults and load until it has reached the recomputed state. */
@@ -82,24 +88,55 @@ final class Convergence {
     scheduler.runFor(POLL_NANOS);
   }
 
-  /** Changes every evidence record, and waits for the repairs. The cluster may have a fault. */
-  void waitForStormRecovery(List<String> evidenceKeys, String faultName) {
+  /**
+   * Changes every evidence record, waits for the repairs, and returns the write's revision. The
+   * cluster may have a fault.
+   */
+  long waitForStormRecovery(List<String> evidenceKeys, String faultName) {
     WriteRequest.Builder storm = WriteRequest.newBuilder();
     // No earlier write has this value, and no function throws on it.
     long value = 2L * RandomGraph.FAILURE_VALUE + scheduler.getRandom().nextInt(2);
     evidenceKeys.forEach(key -> storm.addChanges(Writer.createPut(key, value)));
-    new Writer(cluster, transport).sendWrite(storm, _ -> {});
-    CLUSTER_CONVERGES.check(
+    CompletableFuture<WriteResponse> response = new CompletableFuture<>();
+    new Writer(cluster, transport).sendWrite(storm, response::complete);
+    CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
         () -> "a write gets no response during " + faultName);
     waitUntilEmpty(
         CLUSTER_CONVERGES,
         "facts are not repaired during " + faultName,
         new FinalState(cluster.getHistory(), catalog)::getKeysWithoutFinalNotice);
+    return response.join().getRevision();
+  }
+
+  /** In a converged cluster, only a fact that stays STALE may keep a wait from ending. */
+  void waitForRepairs(long revision) {
+    FinalState expected = new FinalState(cluster.getHistory(), catalog);
+    List<FactStatus> statuses =
+        catalog.getFactKeys().stream().map(expected::getExpectedStatus).toList();
+    WaitForRepairsRequest request =
+        WaitForRepairsRequest.newBuilder().setRevision(revision).build();
+    waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "a wait counts repaired facts",
+        () -> {
+          CompletableFuture<RepairProgress> response = new CompletableFuture<>();
+          transport.retryCall(
+              api -> api.waitForRepairs(request, Cancellation.NONE), response::complete);
+          waitForCalls();
+          RepairProgress progress = response.join();
+          boolean isExpected =
+              (progress.getIsDone() || statuses.contains(FactStatus.FACT_STATUS_STALE))
+                  && progress.getStaleCount()
+                      <= Collections.frequency(statuses, FactStatus.FACT_STATUS_STALE)
+                  && progress.getFailedCount()
+                      <= Collections.frequency(statuses, FactStatus.FACT_STATUS_FAILED);
+          return isExpected ? List.of() : List.of(progress);
+        });
   }
 
   private void waitForCalls() {
-    CLUSTER_CONVERGES.check(
+    CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
         () -> "retried calls get no response; " + fetchStatuses());
   }
@@ -110,7 +147,7 @@ final class Convergence {
       long elapsedNanos = scheduler.getTimeNanos() - startNanos;
       if (elapsedNanos > STEP_TIMEOUT_NANOS) {
         traceExplanations();
-        throw invariant.createViolation(
+        throw invariant.createStall(
             problem + ": " + found.size() + ", among them " + found.stream().limit(20).toList());
       }
       scheduler.runFor(POLL_NANOS + elapsedNanos / 4);

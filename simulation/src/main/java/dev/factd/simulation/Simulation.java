@@ -41,7 +41,7 @@ public final class Simulation {
   public static Summary runSeed(long seed, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runPhases(scheduler, seed);
+      return runCluster(scheduler, seed);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
           String.format(
@@ -55,7 +55,7 @@ public final class Simulation {
     }
   }
 
-  private static Summary runPhases(Scheduler scheduler, long seed) {
+  private static Summary runCluster(Scheduler scheduler, long seed) {
     boolean hasMembershipChanges = seed % 3 == 0;
     ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
     RandomGraph.Shape shape =
@@ -66,11 +66,33 @@ public final class Simulation {
     Catalog catalog = new Catalog();
     RandomGraph graph = new RandomGraph(scheduler, catalog, shape);
     SimulatedCluster cluster = new SimulatedCluster(scheduler, settings);
+    try {
+      return runPhases(cluster, catalog, graph, seed);
+    } catch (Invariant.Stall stall) {
+      checkStalledHistory(cluster, catalog, stall);
+      throw stall;
+    }
+  }
+
+  /** Throws a violation of safety, if there is one, with {@code stall} as its cause. */
+  private static void checkStalledHistory(
+      SimulatedCluster cluster, Catalog catalog, Invariant.Stall stall) {
+    try {
+      HistoryChecker.checkIncompleteHistory(cluster.getHistory(), catalog);
+    } catch (Invariant.Violation violation) {
+      violation.initCause(stall);
+      throw violation;
+    }
+  }
+
+  private static Summary runPhases(
+      SimulatedCluster cluster, Catalog catalog, RandomGraph graph, long seed) {
+    Scheduler scheduler = cluster.getScheduler();
     ClientTransport transport = new ClientTransport(cluster);
     Workload workload = new Workload(cluster, transport, catalog, graph);
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     workload.start(() -> started.complete(true));
-    Invariant.CLUSTER_CONVERGES.check(
+    Invariant.CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
 
     FaultInjector faults = new FaultInjector(cluster);
@@ -97,9 +119,11 @@ public final class Simulation {
     tolerableFaults.injectFault(lastingFault);
     // The storm starts before or after the cluster has detected the fault.
     scheduler.runFor(scheduler.drawLogUniform(MICROSECOND, 3 * SECOND));
-    convergence.waitForStormRecovery(graph.getEvidenceKeys(), lastingFault.name());
+    long stormRevision =
+        convergence.waitForStormRecovery(graph.getEvidenceKeys(), lastingFault.name());
     tolerableFaults.healFault();
     convergence.waitForConvergence(graph.getEvidenceKeys());
+    convergence.waitForRepairs(stormRevision);
     return new Summary(
         scheduler.getEventCount(),
         scheduler.getTimeNanos(),

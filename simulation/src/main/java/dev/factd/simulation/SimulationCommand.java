@@ -60,7 +60,7 @@ public final class SimulationCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%d seeds passed and %d failed in %d s: %d simulated s, %d events, %d faults, %d commits"
-            + " (%d with an unread input), %d lookups%n",
+            + " (%d with an unread input), %d lookups, %d finished waits, %d listings%n",
         summaries.size(),
         failureCount.get(),
         (System.nanoTime() - startNanos) / Scheduler.SECOND,
@@ -69,7 +69,9 @@ public final class SimulationCommand implements Callable<Integer> {
         sumValues(Simulation.Summary::faultCount),
         sumValues(summary -> summary.coverage().commitCount()),
         sumValues(summary -> summary.coverage().ambiguousCommitCount()),
-        sumValues(summary -> summary.coverage().lookupCount()));
+        sumValues(summary -> summary.coverage().lookupCount()),
+        sumValues(summary -> summary.coverage().waitCount()),
+        sumValues(summary -> summary.coverage().listingCount()));
     return summaries.size() == seedCount ? 0 : 1;
   }
 

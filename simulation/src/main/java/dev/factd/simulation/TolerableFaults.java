@@ -56,8 +56,13 @@ final class TolerableFaults {
   /** Heals the previous fault, and injects one that lasts until {@link #healFault}. */
   void injectFault(Kind kind) {
     healFault();
-    faultCount++;
     List<Integer> nodeIds = new ArrayList<>(cluster.getMemberIds());
+    // Without a third node, a cut link is a partition, and a kill leaves no majority.
+    if ((kind == Kind.CUT_LINK && nodeIds.size() < 3)
+        || (kind == Kind.KILL_NODE && cluster.getSettings().replicaCount() < 3)) {
+      return;
+    }
+    faultCount++;
     Collections.shuffle(nodeIds, scheduler.getRandom());
     scheduler.trace(() -> kind + " on node " + nodeIds.getFirst());
     switch (kind) {
@@ -82,9 +87,6 @@ final class TolerableFaults {
   }
 
   private void cutLink(int firstId, int secondId) {
-    if (cluster.getMemberIds().size() < 3) {
-      return; // Without a third node, a cut link is a partition.
-    }
     boolean isTwoWay = scheduler.drawBoolean(0.5);
     scheduler.trace(
         () -> "the link " + firstId + (isTwoWay ? " <-> " : " -> ") + secondId + " is cut");
@@ -127,9 +129,7 @@ final class TolerableFaults {
   }
 
   private void killNode(int nodeId) {
-    if (cluster.getSettings().replicaCount() >= 3) {
-      cluster.crashNode(nodeId);
-      healActions.add(() -> cluster.startNode(nodeId));
-    }
+    cluster.crashNode(nodeId);
+    healActions.add(() -> cluster.startNode(nodeId));
   }
 }

@@ -23,6 +23,10 @@ class SimulationTest {
         .isLessThan(commitCount / 100);
     assertThat(summaries.stream().mapToLong(run -> run.coverage().lookupCount()).sum())
         .isGreaterThan(10_000);
+    assertThat(summaries.stream().mapToLong(run -> run.coverage().waitCount()).sum())
+        .isGreaterThan(300);
+    assertThat(summaries.stream().mapToLong(run -> run.coverage().listingCount()).sum())
+        .isGreaterThan(300);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::faultCount).sum())
         .isGreaterThan(1_000);
   }

@@ -34,6 +34,7 @@ public final class Workload {
   private final Catalog catalog;
   private final RandomGraph graph;
   private final Map<String, Integer> functionVersions = new TreeMap<>();
+  private final InspectionLoad inspectionLoad;
   private final WriteLoad writeLoad;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
@@ -48,8 +49,18 @@ public final class Workload {
     this.catalog = catalog;
     this.graph = graph;
     RandomGraph.FUNCTIONS.forEach(function -> functionVersions.put(function, 1));
+    this.inspectionLoad = new InspectionLoad(cluster, transport, graph);
     this.writeLoad =
-        new WriteLoad(cluster, transport, catalog, graph, functionVersions, this::sendRead);
+        new WriteLoad(
+            cluster,
+            transport,
+            catalog,
+            graph,
+            functionVersions,
+            (request, response) -> {
+              sendRead();
+              inspectionLoad.followWrite(request, response);
+            });
   }
 
   /** Creates the subscription from which the oracle learns every commit, then starts the load. */
@@ -193,6 +204,7 @@ public final class Workload {
         transport.sendCall(nodeId, api -> api.getEvidence(request), response -> {});
       }
       case 4 -> sendScan(nodeId);
+      case 5 -> inspectionLoad.sendListing();
       default -> sendLookup(nodeId);
     }
   }

@@ -11,6 +11,8 @@ import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequestOrBuilder;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.RandomGraph;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** Sends random evidence writes, churn, definitions and changes of facts and functions. */
@@ -32,7 +35,7 @@ final class WriteLoad {
   private final Catalog catalog;
   private final RandomGraph graph;
   private final Map<String, Integer> functionVersions;
-  private final Runnable onAcknowledgement;
+  private final BiConsumer<WriteRequestOrBuilder, WriteResponse> onAcknowledgement;
   // The facts and functions with an unacknowledged change.
   private final Set<String> changingKeys = new HashSet<>();
 
@@ -42,7 +45,7 @@ final class WriteLoad {
       Catalog catalog,
       RandomGraph graph,
       Map<String, Integer> functionVersions,
-      Runnable onAcknowledgement) {
+      BiConsumer<WriteRequestOrBuilder, WriteResponse> onAcknowledgement) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.random = scheduler.getRandom();
@@ -125,7 +128,7 @@ final class WriteLoad {
     if (scheduler.drawBoolean(0.25)) {
       compareAndSet(request, isActive);
     } else {
-      sendAndReadBack(writer, request, onAcknowledgement);
+      sendAndReadBack(writer, request);
     }
   }
 
@@ -142,12 +145,12 @@ final class WriteLoad {
           EvidenceRecord record = response.getRecords(0);
           request.addConditions(
               Condition.newBuilder().setKey(record.getKey()).setVersion(record.getVersion()));
-          sendAndReadBack(new Writer(cluster, transport), request, () -> {});
+          sendAndReadBack(new Writer(cluster, transport), request);
         });
   }
 
   /** Only a read tells the oracle which changes of an overwritten write have taken effect. */
-  private void sendAndReadBack(Writer writer, WriteRequest.Builder request, Runnable onResponse) {
+  private void sendAndReadBack(Writer writer, WriteRequest.Builder request) {
     GetRequest get =
         GetRequest.newBuilder()
             .addAllKeys(request.getChangesList().stream().map(ChangeKeys::getKey).toList())
@@ -158,7 +161,7 @@ final class WriteLoad {
           if (response.getIsOverwritten()) {
             transport.sendCall(cluster.drawNodeId(), api -> api.getEvidence(get), _ -> {});
           }
-          onResponse.run();
+          onAcknowledgement.accept(request, response);
         });
   }
 
@@ -220,7 +223,7 @@ final class WriteLoad {
               response -> {
                 changingKeys.remove(key);
                 onResponse.run();
-                onAcknowledgement.run();
+                onAcknowledgement.accept(request, response);
               });
     }
   }

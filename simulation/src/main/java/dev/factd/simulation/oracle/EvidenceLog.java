@@ -50,8 +50,12 @@ final class EvidenceLog {
   private final Map<Key, NavigableMap<Long, Entry>> entries = new HashMap<>();
   private final Set<Long> reservedRevisions = new HashSet<>();
 
-  /** Builds the log, and checks all evidence reads and conditions against it. */
   EvidenceLog(History history) {
+    this(history, History.NEVER);
+  }
+
+  /** Builds the log, and checks the evidence reads and conditions through {@code lastRevision}. */
+  EvidenceLog(History history, long lastRevision) {
     this.history = history;
     List<Write> newestFirst = new ArrayList<>(history.writes.values());
     newestFirst.removeIf(write -> write.response == null);
@@ -60,7 +64,11 @@ final class EvidenceLog {
             Long.compare(
                 second.request.getId().getSequence(), first.request.getId().getSequence()));
     newestFirst.forEach(this::addWrite);
-    history.evidenceReads.forEach(this::checkRead);
+    history.evidenceReads.stream()
+        .filter(read -> read.revision() <= lastRevision)
+        .forEach(this::checkRead);
+    newestFirst.removeIf(
+        write -> Revisions.getEntryRevision(Objects.requireNonNull(write.response)) > lastRevision);
     newestFirst.forEach(this::checkConditions);
     newestFirst.forEach(this::checkReportedRevision);
     newestFirst.forEach(this::checkReportedVersion);
@@ -76,7 +84,7 @@ final class EvidenceLog {
       reservedRevisions.add(response.getRevision());
     }
     for (Change change : write.request.getChangesList()) {
-      Key key = getChangedKey(change);
+      Key key = Key.ofChange(change);
       if (key == null || isOvertaken(write, key, revision)) {
         continue;
       }
@@ -108,18 +116,6 @@ final class EvidenceLog {
     return getEntries(key).headMap(revision, true).values().stream()
         .flatMap(entry -> entry.writes.stream())
         .anyMatch(later -> later.request.getId().getClientId() == clientId);
-  }
-
-  private static @Nullable Key getChangedKey(Change change) {
-    return switch (change.getChangeCase()) {
-      case PUT -> Key.ofEvidence(change.getPut().getKey());
-      case DELETE_EVIDENCE -> Key.ofEvidence(change.getDeleteEvidence());
-      case REDEFINE_FACT -> Key.ofFact(change.getRedefineFact().getKey());
-      case INVALIDATE_FACT -> Key.ofFact(change.getInvalidateFact());
-      case DELETE_FACT -> Key.ofFact(change.getDeleteFact());
-      case SET_FUNCTION_VERSION -> Key.ofFunction(change.getSetFunctionVersion().getFunction());
-      default -> null;
-    };
   }
 
   /** A condition on the revision of an overwritten write must not match another write's value. */

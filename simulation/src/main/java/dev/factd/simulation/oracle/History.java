@@ -4,9 +4,13 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.Input;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class History {
   static final long NEVER = Long.MAX_VALUE;
+  static final Instant END = new Instant(NEVER, NEVER);
 
   /** A point in time, with the highest revision that any node had revealed by then. */
   record Instant(long timeNanos, long knownRevision) {}
@@ -81,6 +86,13 @@ public final class History {
   /** A scan of facts whose one page covered its whole shard. */
   record Scan(Predicate<String> isOmitted, long startNanos, long endNanos) {}
 
+  /** A wait that returned {@code is_done}. */
+  record FinishedWait(WaitForRepairsRequest request, RepairProgress progress, long endNanos) {}
+
+  /** Consecutive pages, from the first one on. {@code request} has no cursor. */
+  record Listing(
+      ListFactsRequest request, List<ListedFact> facts, long startNanos, long endNanos) {}
+
   record LeaseId(int shard, FencingToken token) {}
 
   /** A lease and the fate of its commit. */
@@ -118,6 +130,10 @@ public final class History {
   final List<FactValue> factValues = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
   final List<Scan> scans = new ArrayList<>();
+  final List<FinishedWait> finishedWaits = new ArrayList<>();
+  final List<Listing> listings = new ArrayList<>();
+  // By the request for their next page, which may reach any node.
+  final Map<ListFactsRequest, Listing> unfinishedListings = new HashMap<>();
   final List<ExplainResponse> explanations = new ArrayList<>();
   final Map<LeaseId, Grant> grants = new LinkedHashMap<>();
   final Map<String, LeaseId> newestLeaseIds = new HashMap<>();
@@ -145,6 +161,18 @@ public final class History {
 
   public List<Notice> getAllNotices() {
     return notices.values().stream().flatMap(versions -> versions.values().stream()).toList();
+  }
+
+  /**
+   * Returns the start of the first write without a response, or the end of time. The responses
+   * determine every revision through that instant's, and every write that began before it.
+   */
+  Instant findFirstUnansweredStart() {
+    return writes.values().stream()
+        .filter(write -> write.response == null)
+        .map(write -> write.start)
+        .findFirst()
+        .orElse(END);
   }
 
   Instant getInstant() {

@@ -24,6 +24,7 @@ import dev.factd.simulation.oracle.History.Grant;
 import dev.factd.simulation.oracle.History.Lookup;
 import dev.factd.simulation.oracle.Recomputation.Evaluation;
 import dev.factd.simulation.oracle.Recomputation.State;
+import dev.factd.simulation.runtime.Invariant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,68 +32,98 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Checks a complete history against full recomputation. Every write must have an outcome, and a
- * subscription without a prefix must have received every notice.
- */
+/** Checks a history against full recomputation. */
 public final class HistoryChecker {
   /** How much of a history the oracle checked. */
-  public record Coverage(long commitCount, long ambiguousCommitCount, long lookupCount) {}
-
-  /**
-   * A notice with its recomputation.
-   *
-   * @param staleRevision the first revision at which the commit is certainly not current
-   */
-  private record Commit(Notice notice, Evaluation evaluation, long staleRevision) {
-    boolean hasValue() {
-      return !notice.getIsDeleted() && !notice.getIsWithdrawn();
-    }
-
-    boolean isComputed() {
-      return hasValue() && evaluation.state == State.COMPUTED;
-    }
-
-    boolean mayBeValidAt(long revision) {
-      return hasValue() && mayBeCurrentAt(revision);
-    }
-
-    boolean mayBeCurrentAt(long revision) {
-      return revision < staleRevision;
-    }
-  }
+  public record Coverage(
+      long commitCount,
+      long ambiguousCommitCount,
+      long lookupCount,
+      long waitCount,
+      long listingCount) {}
 
   private static final Set<Outcome> INDEFINITE_OUTCOMES =
       Set.of(Outcome.OUTCOME_ACCEPTED, Outcome.OUTCOME_UNKNOWN, Outcome.OUTCOME_NOT_LEADER);
 
   private final History history;
   private final Catalog catalog;
+  private final boolean isComplete;
+  private final History.Instant cutoff;
   private final EvidenceLog log;
   private final Map<Long, Recomputation> recomputations = new HashMap<>();
   private final Map<String, NavigableMap<Long, Commit>> commits = new LinkedHashMap<>();
 
-  private HistoryChecker(History history, Catalog catalog) {
+  private HistoryChecker(History history, Catalog catalog, boolean isComplete) {
     this.history = history;
     this.catalog = catalog;
-    this.log = new EvidenceLog(history);
+    this.isComplete = isComplete;
+    this.cutoff = isComplete ? History.END : history.findFirstUnansweredStart();
+    this.log = new EvidenceLog(history, cutoff.knownRevision());
   }
 
+  /** Every write must have an outcome, and one subscription must have received every notice. */
   public static Coverage checkHistory(History history, Catalog catalog) {
-    HistoryChecker checker = new HistoryChecker(history, catalog);
-    history.getAllNotices().forEach(checker::addCommit);
-    history.lookups.forEach(checker::checkLookup);
-    history.scans.forEach(checker::checkScan);
-    history.factValues.forEach(checker::checkValue);
-    history.grants.values().forEach(checker::checkWorkerCommit);
-    history.explanations.forEach(checker::checkExplanation);
+    return new HistoryChecker(history, catalog, true).checkOperations();
+  }
+
+  /**
+   * Checks the history of a cluster that has stalled. It skips the operations that a write without
+   * an outcome may have affected, and those that returned a version whose notice has not arrived.
+   */
+  public static Coverage checkIncompleteHistory(History history, Catalog catalog) {
+    return new HistoryChecker(history, catalog, false).checkOperations();
+  }
+
+  private Coverage checkOperations() {
+    checkEach(
+        history.getAllNotices().stream()
+            .filter(notice -> notice.getRevision() <= cutoff.knownRevision()),
+        this::addCommit);
+    List<Lookup> lookups =
+        history.lookups.stream().filter(lookup -> lookup.endNanos() < cutoff.timeNanos()).toList();
+    long lookupCount = checkEach(lookups.stream(), this::checkLookup);
+    checkEach(
+        history.scans.stream().filter(scan -> scan.endNanos() < cutoff.timeNanos()),
+        this::checkScan);
+    checkEach(history.factValues.stream(), this::checkValue);
+    checkEach(history.grants.values().stream(), this::checkWorkerCommit);
+    checkEach(history.explanations.stream(), this::checkExplanation);
+    InspectionChecker inspections =
+        new InspectionChecker(history, catalog, log, lookups, this::findComputedCommit);
+    long waitCount =
+        checkEach(
+            history.finishedWaits.stream().filter(wait -> wait.endNanos() < cutoff.timeNanos()),
+            inspections::checkWait);
+    long listingCount =
+        checkEach(
+            history.listings.stream().filter(listing -> listing.endNanos() < cutoff.timeNanos()),
+            inspections::checkListing);
     List<Commit> all =
-        checker.commits.values().stream().flatMap(versions -> versions.values().stream()).toList();
+        commits.values().stream().flatMap(versions -> versions.values().stream()).toList();
     long ambiguousCount =
-        all.stream().filter(commit -> commit.evaluation.state == State.AMBIGUOUS).count();
-    return new Coverage(all.size(), ambiguousCount, history.lookups.size());
+        all.stream().filter(commit -> commit.evaluation().state == State.AMBIGUOUS).count();
+    return new Coverage(all.size(), ambiguousCount, lookupCount, waitCount, listingCount);
+  }
+
+  /** Returns the number of {@code operations} that it could check. */
+  private <T> long checkEach(Stream<T> operations, Consumer<T> check) {
+    long checkedCount = 0;
+    for (T operation : operations.toList()) {
+      try {
+        check.accept(operation);
+        checkedCount++;
+      } catch (Invariant.Stall missingNotice) {
+        if (isComplete) {
+          throw missingNotice;
+        }
+      }
+    }
+    return checkedCount;
   }
 
   private void addCommit(Notice notice) {
@@ -112,14 +143,16 @@ public final class HistoryChecker {
     NavigableMap<Long, Commit> versions = getCommits(notice.getKey());
     Map.Entry<Long, Commit> previousEntry = versions.lastEntry();
     versions.put(notice.getVersion(), commit);
-    if (notice.getIsWithdrawn()) {
+    // In an incomplete history, a notice between these two may be missing.
+    if (isComplete && notice.getIsWithdrawn()) {
       checkWithdrawal(notice, previousEntry == null ? null : previousEntry.getValue());
     }
     if (!commit.hasValue()) {
       return;
     }
+    boolean mustEqualPrevious = isComplete && notice.getIsUnchanged();
     P4_NOTICE_IS_DELIVERED.check(
-        !notice.getIsUnchanged() || (previousEntry != null && previousEntry.getValue().hasValue()),
+        !mustEqualPrevious || (previousEntry != null && previousEntry.getValue().hasValue()),
         () -> "is_unchanged is set although the previous version has no value: " + notice);
     P3_COMMIT_USES_CURRENT_EVIDENCE.check(
         evaluation.state != State.FAILED, () -> "recomputation fails for the commit " + notice);
@@ -129,14 +162,16 @@ public final class HistoryChecker {
     Commit previous = previousEntry.getValue();
     P3_ONE_COMMIT_PER_VERSION_SET.check(
         log.findWrites(
-                previous.evaluation.closure, previous.notice.getRevision(), notice.getRevision())
+                previous.evaluation().closure,
+                previous.notice().getRevision(),
+                notice.getRevision())
             .findAny()
             .isPresent(),
-        () -> "no input changed between the commits " + previous.notice + " and " + notice);
+        () -> "no input changed between the commits " + previous.notice() + " and " + notice);
     P4_NOTICE_IS_DELIVERED.check(
-        !notice.getIsUnchanged()
+        !mustEqualPrevious
             || !commit.isComputed()
-            || previous.evaluation.value == evaluation.value,
+            || previous.evaluation().value == evaluation.value,
         () -> "is_unchanged is set although the value changed: " + notice);
   }
 
@@ -147,8 +182,8 @@ public final class HistoryChecker {
             && previous.hasValue()
             && (!previous.isComputed()
                 || log.findWrites(
-                        previous.evaluation.closure,
-                        previous.notice.getRevision(),
+                        previous.evaluation().closure,
+                        previous.notice().getRevision(),
                         withdrawal.getRevision())
                     .findAny()
                     .isPresent()),
@@ -166,7 +201,7 @@ public final class HistoryChecker {
           commit.mayBeValidAt(knownRevision), () -> lookup + " returned " + commit);
       LOOKUP_IS_CONSISTENT.check(
           !lookup.result().hasValidFromRevision()
-              || (lookup.result().getValidFromRevision() >= commit.notice.getRevision()
+              || (lookup.result().getValidFromRevision() >= commit.notice().getRevision()
                   && lookup.result().getValidThroughRevision() >= knownRevision
                   && commit.mayBeCurrentAt(lookup.result().getValidThroughRevision())),
           () -> lookup + " has the wrong revisions for " + commit);
@@ -178,7 +213,7 @@ public final class HistoryChecker {
       STATUS_IS_JUSTIFIED.check(
           !commit.isComputed()
               || log.findWrites(
-                      commit.evaluation.closure, commit.notice.getRevision(), History.NEVER)
+                      commit.evaluation().closure, commit.notice().getRevision(), History.NEVER)
                   .anyMatch(write -> write.start.timeNanos() <= lookup.endNanos()),
           () -> "no write made " + commit + " stale before " + lookup);
     }
@@ -190,11 +225,11 @@ public final class HistoryChecker {
     for (Commit newer : getCommits(key).tailMap(version, false).values()) {
       boolean isHiddenByDelete =
           version == 0
-              && (newer.notice.getIsDeleted()
-                  || log.mayBeDeleted(key, newer.notice.getRevision(), lookup.endNanos()));
+              && (newer.notice().getIsDeleted()
+                  || log.mayBeDeleted(key, newer.notice().getRevision(), lookup.endNanos()));
       if (!isHiddenByDelete) {
         P4_REREAD_IS_MONOTONIC.check(
-            newer.notice.getVersion() > lookup.knownVersions().newest(),
+            newer.notice().getVersion() > lookup.knownVersions().newest(),
             () -> lookup + " missed " + newer);
         P3_NO_LATE_COMMIT.check(
             newer.mayBeCurrentAt(knownRevision), () -> newer + " appeared after " + lookup);
@@ -213,12 +248,15 @@ public final class HistoryChecker {
   private void checkValue(History.FactValue value) {
     // A stale value comes with the version of its withdrawal, if there is one.
     Commit logged = getCommit(value.key(), value.version());
+    if (!isComplete && logged.notice().getIsWithdrawn()) {
+      return;
+    }
     Commit commit =
-        logged.notice.getIsWithdrawn()
+        logged.notice().getIsWithdrawn()
             ? getCommits(value.key()).lowerEntry(value.version()).getValue()
             : logged;
     P3_COMMIT_USES_CURRENT_EVIDENCE.check(
-        commit.evaluation.state == State.AMBIGUOUS || commit.evaluation.value == value.value(),
+        commit.evaluation().state == State.AMBIGUOUS || commit.evaluation().value == value.value(),
         () -> value + " differs from the recomputation " + commit);
   }
 
@@ -232,7 +270,7 @@ public final class HistoryChecker {
         commit.mayBeCurrentAt(arrival.knownRevision()),
         () -> commit + " was accepted although it arrived at " + arrival);
     P3_COMMIT_USES_CURRENT_EVIDENCE.check(
-        grant.functionVersion == commit.evaluation.functionVersion,
+        grant.functionVersion == commit.evaluation().functionVersion,
         () -> commit + " came from function version " + grant.functionVersion);
     for (Input input : grant.readInputs) {
       P3_COMMIT_USES_CURRENT_EVIDENCE.check(
@@ -265,18 +303,18 @@ public final class HistoryChecker {
             .map(input -> new Key(input.getKind(), input.getKey()))
             .collect(Collectors.toSet());
     EXPLAIN_MATCHES_COMMIT.check(
-        directInputs.equals(commit.evaluation.directInputs)
-            && explanation.getValidatedRevision() == commit.notice.getRevision()
+        directInputs.equals(commit.evaluation().directInputs)
+            && explanation.getValidatedRevision() == commit.notice().getRevision()
             && explanation.getTransitiveEvidenceCount()
-                == commit.evaluation.closure.stream().filter(Key::isEvidence).count(),
-        () -> explanation + " should have the closure " + commit.evaluation.closure);
+                == commit.evaluation().closure.stream().filter(Key::isEvidence).count(),
+        () -> explanation + " should have the closure " + commit.evaluation().closure);
     for (List<VersionedKey> inputs :
         List.of(explanation.getDirectInputsList(), explanation.getTransitiveEvidenceList())) {
       for (VersionedKey input : inputs) {
         Key key = new Key(input.getKind(), input.getKey());
         EXPLAIN_MATCHES_COMMIT.check(
             input.getKey().startsWith("#")
-                || (commit.evaluation.closure.contains(key)
+                || (commit.evaluation().closure.contains(key)
                     && isCurrent(key, input.getVersion(), commit)),
             () -> commit + " did not depend on " + input);
       }
@@ -285,18 +323,30 @@ public final class HistoryChecker {
 
   /** Returns whether an input's version may be current at the revision of {@code reader}. */
   private boolean isCurrent(Key input, long version, Commit reader) {
-    long revision = reader.notice.getRevision();
+    long revision = reader.notice().getRevision();
     return input.isEvidence()
         ? log.getCandidateVersions(input, revision).contains(version)
         : getCommit(input.name(), version).mayBeValidAt(revision);
   }
 
+  /** Returns the commit that {@code version} is or withdraws, if it has a recomputed closure. */
+  private @Nullable Commit findComputedCommit(String key, long version) {
+    Commit commit = getCommits(key).get(version);
+    if (isComplete && commit != null && commit.notice().getIsWithdrawn()) {
+      commit = getCommits(key).lowerEntry(version).getValue();
+    }
+    return commit != null && commit.isComputed() ? commit : null;
+  }
+
   private Commit getCommit(String key, long version) {
     Commit commit = getCommits(key).get(version);
-    if (commit == null || commit.notice.getIsDeleted()) {
-      throw P4_NOTICE_IS_DELIVERED.createViolation(
+    if (commit == null) {
+      throw P4_NOTICE_IS_DELIVERED.createStall(
           "version " + version + " of " + key + " was returned, but has no notice");
     }
+    P4_NOTICE_IS_DELIVERED.check(
+        !commit.notice().getIsDeleted(),
+        () -> "the version of a delete was returned: " + commit.notice());
     return commit;
   }
 

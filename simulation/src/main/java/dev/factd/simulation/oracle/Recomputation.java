@@ -31,6 +31,7 @@ final class Recomputation {
     final Set<Key> closure = new LinkedHashSet<>();
     // A fact that is read during its own evaluation is part of a cycle.
     State state = State.FAILED;
+    String function = "";
     int functionVersion;
     long value;
 
@@ -68,6 +69,7 @@ final class Recomputation {
         Objects.requireNonNullElse(
             log.findRedefinition(factKey, revision), catalog.getInitialDefinition(factKey));
     Program program = catalog.getProgram(definition.getParameters());
+    evaluation.function = program.function();
     evaluation.functionVersion = log.getFunctionVersion(program.function(), revision);
     evaluation.closure.add(Key.ofFact(factKey));
     evaluation.closure.add(Key.ofFunction(program.function()));

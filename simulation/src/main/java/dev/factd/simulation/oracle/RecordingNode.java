@@ -29,6 +29,7 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
@@ -57,6 +58,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.model.Values;
 import dev.factd.simulation.oracle.History.Instant;
 import dev.factd.simulation.oracle.History.KnownVersions;
+import dev.factd.simulation.oracle.History.Listing;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -68,6 +70,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Records the calls to one node, and checks the invariants that need no recomputation. */
 public final class RecordingNode implements NodeApi {
@@ -319,13 +322,53 @@ public final class RecordingNode implements NodeApi {
 
   @Override
   public CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request) {
-    return observeCall(request, node.listFacts(request), _ -> {});
+    Instant start = history.getInstant();
+    Listing earlierPages =
+        request.getCursor() == 0
+            ? new Listing(request, List.of(), start.timeNanos(), start.timeNanos())
+            : history.unfinishedListings.get(request);
+    return observeCall(
+        request,
+        node.listFacts(request),
+        page -> {
+          for (ListedFact fact : page.getFactsList()) {
+            LookupResult.Builder result = LookupResult.newBuilder();
+            result.setStatus(fact.getStatus()).setVersion(fact.getVersion());
+            recordLookup(fact.getKey(), start, KnownVersions.NONE, result.build());
+          }
+          if (earlierPages != null && !request.getOmitFacts()) {
+            recordPage(earlierPages, page);
+          }
+        });
+  }
+
+  private void recordPage(Listing earlierPages, ListFactsResponse page) {
+    Listing listing =
+        new Listing(
+            earlierPages.request(),
+            Stream.concat(earlierPages.facts().stream(), page.getFactsList().stream()).toList(),
+            earlierPages.startNanos(),
+            scheduler.getTimeNanos());
+    if (page.getNextCursor() == 0) {
+      history.listings.add(listing);
+    } else {
+      history.unfinishedListings.put(
+          listing.request().toBuilder().setCursor(page.getNextCursor()).build(), listing);
+    }
   }
 
   @Override
   public CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Cancellation cancellation) {
-    return observeCall(request, node.waitForRepairs(request, cancellation), _ -> {});
+    return observeCall(
+        request,
+        node.waitForRepairs(request, cancellation),
+        progress -> {
+          if (progress.getIsDone()) {
+            history.finishedWaits.add(
+                new History.FinishedWait(request, progress, scheduler.getTimeNanos()));
+          }
+        });
   }
 
   @Override
@@ -389,7 +432,7 @@ public final class RecordingNode implements NodeApi {
     scheduler.schedule(
         ANSWER_TIMEOUT_NANOS,
         () ->
-            REQUEST_IS_ANSWERED.check(
+            REQUEST_IS_ANSWERED.checkProgress(
                 isAnswered.getAsBoolean() || !probe.getProcess().isRunning(),
                 () -> "node " + probe.getNodeId() + " did not answer " + request));
   }

@@ -34,6 +34,10 @@ public enum Invariant {
   LOOKUP_IS_CONSISTENT,
   /** Explain returns the inputs and the transitive evidence of the full recomputation. */
   EXPLAIN_MATCHES_COMMIT,
+  /** A wait is done only when each dependent has a newer commit, or is counted as FAILED. */
+  WAIT_COVERS_DEPENDENTS,
+  /** A listing has every fact that matched throughout, and no fact that does not match. */
+  LISTING_MATCHES_FACTS,
   /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */
   REQUEST_IS_ANSWERED,
   /** After faults stop, every fact reaches its recomputed state and all backlogs drain. */
@@ -46,16 +50,36 @@ public enum Invariant {
     }
   }
 
+  /** Throws {@link Stall} unless {@code condition} holds at the end of a timeout. */
+  public void checkProgress(boolean condition, Supplier<String> detail) {
+    if (!condition) {
+      throw createStall(detail.get());
+    }
+  }
+
   public Violation createViolation(String detail) {
-    return new Violation(this + ": " + detail.replaceAll("\\s+", " "));
+    return new Violation(this, detail);
+  }
+
+  public Stall createStall(String detail) {
+    return new Stall(this, detail);
   }
 
   /** An invariant does not hold. The message starts with its name. */
-  public static final class Violation extends AssertionError {
+  public static class Violation extends AssertionError {
     private static final long serialVersionUID = 1;
 
-    private Violation(String message) {
-      super(message);
+    private Violation(Invariant invariant, String detail) {
+      super(invariant + ": " + detail.replaceAll("\\s+", " "));
+    }
+  }
+
+  /** A violation of liveness: an expected event has not occurred within its timeout. */
+  public static final class Stall extends Violation {
+    private static final long serialVersionUID = 1;
+
+    private Stall(Invariant invariant, String detail) {
+      super(invariant, detail);
     }
   }
 }

@@ -1,0 +1,178 @@
+package dev.factd.simulation.oracle;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.simulation.runtime.Invariant.LISTING_MATCHES_FACTS;
+import static dev.factd.simulation.runtime.Invariant.WAIT_COVERS_DEPENDENTS;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListedFact;
+import dev.factd.protocol.Revisions;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.oracle.History.FinishedWait;
+import dev.factd.simulation.oracle.History.Listing;
+import dev.factd.simulation.oracle.History.Lookup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks waits and listings against the recomputed closures. The lookups around a call tell which
+ * version a fact had during it. What a failed run has read is not checked.
+ */
+final class InspectionChecker {
+  private final History history;
+  private final Catalog catalog;
+  private final EvidenceLog log;
+  private final ListMultimap<String, Lookup> lookupsByKey;
+  private final BiFunction<String, Long, @Nullable Commit> commitFinder;
+
+  /**
+   * @param lookups in the order of their ends
+   * @param commitFinder returns the last commit of a fact that has a version, if it is known and
+   *     has a recomputed closure
+   */
+  InspectionChecker(
+      History history,
+      Catalog catalog,
+      EvidenceLog log,
+      List<Lookup> lookups,
+      BiFunction<String, Long, @Nullable Commit> commitFinder) {
+    this.history = history;
+    this.catalog = catalog;
+    this.log = log;
+    this.lookupsByKey = Multimaps.index(lookups, Lookup::key);
+    this.commitFinder = commitFinder;
+  }
+
+  /** Each dependent whose last commit still predates the write must be counted as FAILED. */
+  void checkWait(FinishedWait wait) {
+    List<Key> keys = new ArrayList<>();
+    long revision = wait.request().getRevision();
+    for (History.Write write : history.writes.values()) {
+      if (write.response != null
+          && write.response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+          && write.response.getRevision() == wait.request().getRevision()) {
+        revision = Revisions.getEntryRevision(write.response);
+        write.request.getChangesList().stream()
+            .map(Key::ofChange)
+            .filter(Objects::nonNull)
+            .forEach(keys::add);
+      }
+    }
+    if (wait.request().getKeysCount() > 0) {
+      keys.clear();
+      wait.request().getKeysList().forEach(key -> keys.add(Key.of(key)));
+    }
+    List<Lookup> unrepaired = new ArrayList<>();
+    for (String factKey : catalog.getFactKeys()) {
+      Lookup lookup = findLookupAfter(factKey, wait.endNanos()).orElse(null);
+      Commit commit =
+          lookup == null ? null : commitFinder.apply(factKey, lookup.result().getVersion());
+      if (commit != null
+          && log.findFirstChange(
+                  keys.stream().filter(commit.evaluation().closure::contains).toList(),
+                  commit.notice().getRevision())
+              <= revision) {
+        unrepaired.add(lookup);
+      }
+    }
+    WAIT_COVERS_DEPENDENTS.check(
+        unrepaired.size() <= wait.progress().getFailedCount()
+            && wait.progress().getStaleCount() == 0,
+        () -> wait + " ended before the repairs of " + unrepaired);
+  }
+
+  void checkListing(Listing listing) {
+    ListFactsRequest request = listing.request();
+    for (ListedFact fact : listing.facts()) {
+      LISTING_MATCHES_FACTS.check(
+          fact.getKey().startsWith(request.getPrefix())
+              && (request.getFunction().isEmpty()
+                  || request.getFunction().equals(fact.getFunction()))
+              && includesStatuses(request, List.of(fact.getStatus()))
+              && mayBeDependent(request, fact),
+          () -> request + " does not match the listed " + fact);
+    }
+    for (String key : catalog.getFactKeys()) {
+      LISTING_MATCHES_FACTS.check(
+          listing.facts().stream().anyMatch(fact -> fact.getKey().equals(key))
+              || !mustMatch(listing, key),
+          () -> listing + " omitted " + key);
+    }
+  }
+
+  private boolean mayBeDependent(ListFactsRequest request, ListedFact fact) {
+    Commit commit = commitFinder.apply(fact.getKey(), fact.getVersion());
+    return !request.hasDependsOn()
+        || commit == null
+        // A withdrawn fact also depends on what its failed runs read.
+        || commit.notice().getVersion() != fact.getVersion()
+        || isDependent(commit, request);
+  }
+
+  /** Returns whether the fact certainly matched from the listing's first page to its last. */
+  private boolean mustMatch(Listing listing, String key) {
+    ListFactsRequest request = listing.request();
+    if (!key.startsWith(request.getPrefix())
+        || !log.mustExist(key, listing.startNanos(), listing.endNanos())) {
+      return false;
+    }
+    if (request.getStatusesCount() == 0
+        && request.getFunction().isEmpty()
+        && !request.hasDependsOn()) {
+      return true;
+    }
+    Lookup before = findLookupBefore(key, listing.startNanos()).orElse(null);
+    Lookup after = findLookupAfter(key, listing.endNanos()).orElse(null);
+    if (before == null
+        || after == null
+        || before.result().getVersion() != after.result().getVersion()) {
+      return false;
+    }
+    Commit commit = commitFinder.apply(key, after.result().getVersion());
+    // A version that was not VALID is never VALID again.
+    boolean isAlwaysValid = after.result().getStatus() == FACT_STATUS_VALID;
+    boolean isNeverValid = before.result().getStatus() != FACT_STATUS_VALID;
+    return commit != null
+        && (request.getStatusesCount() == 0
+            || (isAlwaysValid && includesStatuses(request, List.of(FACT_STATUS_VALID)))
+            || (isNeverValid
+                && includesStatuses(request, List.of(FACT_STATUS_STALE, FACT_STATUS_FAILED))))
+        // A fact that is not VALID may have been redefined with another function.
+        && (request.getFunction().isEmpty()
+            || (isAlwaysValid && commit.evaluation().function.equals(request.getFunction())))
+        && (!request.hasDependsOn() || isDependent(commit, request));
+  }
+
+  private static boolean includesStatuses(ListFactsRequest request, List<FactStatus> statuses) {
+    return request.getStatusesCount() == 0 || request.getStatusesList().containsAll(statuses);
+  }
+
+  private static boolean isDependent(Commit commit, ListFactsRequest request) {
+    Key key = Key.of(request.getDependsOn());
+    return commit.evaluation().closure.contains(key)
+        && !key.equals(Key.ofFact(commit.notice().getKey()));
+  }
+
+  private Optional<Lookup> findLookupBefore(String key, long timeNanos) {
+    return lookupsByKey.get(key).reversed().stream()
+        .filter(lookup -> lookup.endNanos() < timeNanos)
+        .findFirst();
+  }
+
+  private Optional<Lookup> findLookupAfter(String key, long timeNanos) {
+    return lookupsByKey.get(key).stream()
+        .filter(lookup -> lookup.start().timeNanos() > timeNanos)
+        .findFirst();
+  }
+}
