@@ -20,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 final class EvidenceFeed {
   private static final int MAX_RETAINED_COUNT = 4096;
   private static final long MAX_RETAINED_BYTES = 32 << 20;
+  // A decoded entry can be ten times as large as its payload, and a replay receives many at once.
+  private static final int MAX_DECODED_COUNT = 4;
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
 
@@ -36,8 +38,10 @@ final class EvidenceFeed {
     void applyStableEntry(long revision, RootEntry entry);
   }
 
-  private record Link(
-      long previousRevision, FeedEntry entry, RootEntry decoded, long receivedNanos) {}
+  private record Link(long previousRevision, FeedEntry entry, long receivedNanos) {}
+
+  /** Unless {@code hasWrites}, they have been cleared from {@code decoded}. */
+  private record UnstableEntry(FeedEntry entry, RootEntry decoded, boolean hasWrites) {}
 
   private static final class Peer {
     // A voter that restarts answers no barrier before it has caught up, so this never decreases.
@@ -57,7 +61,7 @@ final class EvidenceFeed {
 
   // Recent entries for peers that lack them. The unstable ones are in both queues.
   private final ArrayDeque<Link> retained = new ArrayDeque<>();
-  private final ArrayDeque<Link> unstable = new ArrayDeque<>();
+  private final ArrayDeque<UnstableEntry> unstable = new ArrayDeque<>();
   private long retainedBytes;
 
   // Invariant: state.table.getRevision() <= receivedRevision. Any thread may read it.
@@ -87,7 +91,7 @@ final class EvidenceFeed {
   }
 
   List<FeedEntry> copyUnstableEntries() {
-    return unstable.stream().map(Link::entry).toList();
+    return unstable.stream().map(UnstableEntry::entry).toList();
   }
 
   /** Adds a committed entry. Every earlier entry must have been received. */
@@ -95,30 +99,31 @@ final class EvidenceFeed {
     if (entry.getRevision() <= receivedRevision) {
       return;
     }
-    Link link;
-    try {
-      link =
-          new Link(
-              receivedRevision,
-              entry,
-              RootEntries.decodeEntry(entry.getPayload()),
-              loop.getNanoTime());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
-    }
+    RootEntry decoded = decodeEntry(entry);
+    boolean keepsWrites = unstable.size() < MAX_DECODED_COUNT;
+    unstable.add(
+        new UnstableEntry(
+            entry, keepsWrites ? decoded : decoded.toBuilder().clearWrites().build(), keepsWrites));
+    retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
-    learnStableRevision(link.decoded().getStableRevision());
-    unstable.add(link);
-    retained.add(link);
+    learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > MAX_RETAINED_BYTES) {
       retainedBytes -= retained.remove().entry().getPayload().size();
     }
   }
 
+  private static RootEntry decodeEntry(FeedEntry entry) {
+    try {
+      return RootEntries.decodeEntry(entry.getPayload());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
+    }
+  }
+
   /** Discards the entries that a snapshot at a newer stable revision contains. */
   void skipThrough(long revision) {
-    unstable.removeIf(link -> link.entry().getRevision() <= revision);
+    unstable.removeIf(received -> received.entry().getRevision() <= revision);
     if (revision > receivedRevision) {
       receivedRevision = revision;
       retained.clear();
@@ -198,18 +203,21 @@ final class EvidenceFeed {
   /** Applies the entries that have become stable. */
   void applyStableEntries() {
     while (!unstable.isEmpty() && isStable(unstable.getFirst())) {
-      Link link = unstable.remove();
-      applier.applyStableEntry(link.entry().getRevision(), link.decoded());
+      UnstableEntry next = unstable.remove();
+      applier.applyStableEntry(
+          next.entry().getRevision(),
+          next.hasWrites() ? next.decoded() : decodeEntry(next.entry()));
     }
   }
 
   // A change of voters must be stable among the old and the new voters before any later entry is.
-  private boolean isStable(Link link) {
-    long revision = link.entry().getRevision();
+  private boolean isStable(UnstableEntry candidate) {
+    long revision = candidate.entry().getRevision();
     return revision <= knownStableRevision
         || (isReceivedByMajority(getVoters(), revision)
-            && (!state.isLayoutChange(link.decoded())
-                || isReceivedByMajority(link.decoded().getLayout().getVotersList(), revision)));
+            && (!state.isLayoutChange(candidate.decoded())
+                || isReceivedByMajority(
+                    candidate.decoded().getLayout().getVotersList(), revision)));
   }
 
   private boolean isReceivedByMajority(List<Integer> voters, long revision) {

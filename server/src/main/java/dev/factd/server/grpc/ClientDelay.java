@@ -1,11 +1,8 @@
 package dev.factd.server.grpc;
 
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.ServerChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -16,26 +13,11 @@ public final class ClientDelay extends ChannelOutboundHandlerAdapter {
 
   private final Queue<Runnable> delayedWrites = new ArrayDeque<>();
 
-  private ClientDelay() {}
+  ClientDelay() {}
 
   /** Applies to all client connections of this process. */
   public static void injectDelay(long delayNanos) {
     injectedDelayNanos = delayNanos;
-  }
-
-  /** Returns {@code listener}, which then adds this handler to each connection that it accepts. */
-  static ServerChannel installOn(ServerChannel listener) {
-    listener
-        .pipeline()
-        .addFirst(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelRead(ChannelHandlerContext context, Object connection) {
-                ((Channel) connection).pipeline().addFirst(new ClientDelay());
-                context.fireChannelRead(connection);
-              }
-            });
-    return listener;
   }
 
   @Override

@@ -11,7 +11,11 @@ import io.grpc.Server;
 import io.grpc.ServerInterceptor;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The client port. Handlers never block, so they run on its I/O threads. */
 public final class GrpcServer implements Closeable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final int DESCRIPTOR_DIVISOR = 2;
 
   /** For each connection. A client queues further calls. */
   private static final int MAX_CALL_COUNT = 65_536;
@@ -61,7 +66,7 @@ public final class GrpcServer implements Closeable {
     StreamLimiter streamLimiter = new StreamLimiter();
     server =
         NettyServerBuilder.forAddress(address)
-            .channelFactory(() -> ClientDelay.installOn(new NioServerSocketChannel()))
+            .channelFactory(GrpcServer::createListener)
             .bossEventLoopGroup(ioLoops)
             .workerEventLoopGroup(ioLoops)
             .directExecutor()
@@ -87,6 +92,22 @@ public final class GrpcServer implements Closeable {
             .intercept(new ClusterUidInterceptor(clusterUid))
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();
+  }
+
+  private static ServerChannel createListener() {
+    ServerChannel listener = new NioServerSocketChannel();
+    listener
+        .pipeline()
+        .addFirst(
+            new ConnectionLimiter(DESCRIPTOR_DIVISOR),
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object connection) {
+                ((Channel) connection).pipeline().addFirst(new ClientDelay(), new WindowLimiter());
+                context.fireChannelRead(connection);
+              }
+            });
+    return listener;
   }
 
   public void start() throws IOException {

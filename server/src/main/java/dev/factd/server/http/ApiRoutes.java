@@ -163,7 +163,7 @@ final class ApiRoutes {
 
   private void lookupFact(HttpCall call) throws IOException {
     LookupRequest.Builder request = LookupRequest.newBuilder().addKeys(call.getKey());
-    LookupResult result = submitLookup(call.mergeParameters(request)).getResults(0);
+    LookupResult result = submitLookup(call, call.mergeParameters(request)).getResults(0);
     if (result.getStatus() == FactStatus.FACT_STATUS_REFUSED) {
       throw new HttpException(result.getErrorCode(), result.getMessage());
     }
@@ -171,15 +171,17 @@ final class ApiRoutes {
   }
 
   private void lookupBatch(HttpCall call) throws IOException {
-    call.sendJson(200, submitLookup(call.mergeBody(LookupRequest.newBuilder())));
+    call.sendJson(200, submitLookup(call, call.mergeBody(LookupRequest.newBuilder())));
   }
 
-  private LookupResponse submitLookup(LookupRequest.Builder request) {
+  private LookupResponse submitLookup(HttpCall call, LookupRequest.Builder request) {
+    // A client that only shuts down its output looks disconnected, and must still get an answer.
+    Cancellation cancellation =
+        request.getWaitMs() == 0 ? Cancellation.NONE : call.getExchange().watchDisconnection();
     return CompletableFuture.completedFuture(request.build())
         .thenComposeAsync(
             built ->
-                LookupCollector.lookupAll(
-                    node, built, lookupLoop, Cancellation.NONE, responseBudget),
+                LookupCollector.lookupAll(node, built, lookupLoop, cancellation, responseBudget),
             lookupLoop)
         .join();
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.server.grpc.ConnectionLimiter;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
@@ -38,6 +39,7 @@ public final class HttpGateway {
   private static final int BACKLOG = 1024;
 
   private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final int DESCRIPTOR_DIVISOR = 8;
   private static final int MAX_HEAD_BYTES = 32 << 10;
   private static final int IO_THREAD_COUNT = 2;
 
@@ -73,6 +75,7 @@ public final class HttpGateway {
                     new DefaultThreadFactory("http", true),
                     NioIoHandler.newFactory()))
             .channel(NioServerSocketChannel.class)
+            .handler(new ConnectionLimiter(DESCRIPTOR_DIVISOR))
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -42,6 +42,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
@@ -55,6 +56,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -296,6 +298,43 @@ final class GrpcServerTest {
       response.getResultsList().forEach(result -> ids.add(result.getId()));
     }
     assertThat(ids).hasSize(52).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void closesAConnectionWhoseStreamsBufferTooManyUnreadRequests() throws Exception {
+    lookupValue = LARGE_VALUE;
+    ManagedChannel slowChannel =
+        NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
+            .usePlaintext()
+            .flowControlWindow(1 << 16)
+            .build();
+    resources.register(slowChannel::shutdownNow);
+    LookupRequest largeRequest = LookupRequest.newBuilder().addKeys("k".repeat(7 << 20)).build();
+    CompletableFuture<Status> firstStatus = new CompletableFuture<>();
+    for (long sentBytes = 0;
+        sentBytes < WindowLimiter.MAX_UNREAD_BYTES * 2 && !firstStatus.isDone(); ) {
+      // The call requests no message, so the node stops reading after its second request.
+      var call = slowChannel.newCall(FactdGrpc.getStreamLookupsMethod(), CallOptions.DEFAULT);
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              firstStatus.complete(status);
+            }
+          },
+          new Metadata());
+      int expectedCount = lookupCount.get() + 1;
+      call.sendMessage(createLookup(0, 4));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> lookupCount.get() >= expectedCount || firstStatus.isDone());
+      call.sendMessage(createLookup(4, 1));
+      call.sendMessage(largeRequest);
+      sentBytes += largeRequest.getSerializedSize();
+    }
+
+    assertThat(firstStatus.get(30, TimeUnit.SECONDS).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package dev.factd.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.core.wire.Sync;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EvidenceFeedTest {
+  private static final int ENTRY_COUNT = 20;
+
+  @Test
+  void retainsOnlyThePayloadsOfAppliedEntries() {
+    List<WeakReference<RootEntry>> appliedEntries = new ArrayList<>();
+    EvidenceFeed feed =
+        new EvidenceFeed(
+            0,
+            new RootState(new EvidenceTable()),
+            new StoppedLoop(),
+            (revision, entry) -> {
+              assertThat(entry).isEqualTo(createEntry(revision));
+              appliedEntries.add(new WeakReference<>(entry));
+            });
+    feed.setInitialVoters(List.of(0));
+
+    for (long revision = 1; revision <= ENTRY_COUNT; revision++) {
+      feed.receiveEntry(
+          FeedEntry.newBuilder()
+              .setRevision(revision)
+              .setPayload(createEntry(revision).toByteString())
+              .build());
+    }
+    feed.applyStableEntries();
+    System.gc();
+
+    assertThat(appliedEntries).hasSize(ENTRY_COUNT).allMatch(entry -> entry.refersTo(null));
+    Sync.Builder sync = Sync.newBuilder();
+    feed.fillSync(1, sync, false);
+    assertThat(sync.getEntriesCount()).isEqualTo(ENTRY_COUNT);
+  }
+
+  private static RootEntry createEntry(long revision) {
+    RootEntry.Builder entry = RootEntry.newBuilder();
+    entry.addWritesBuilder().getRequestBuilder().addChangesBuilder().setDeleteFact("" + revision);
+    return entry.build();
+  }
+}
