@@ -3,6 +3,7 @@ package dev.factd.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.concurrent.Executor;
 
 /** Consumes a replicated log. Methods run on the group's executor unless they say otherwise. */
 public interface StateMachine {
@@ -51,9 +52,12 @@ public interface StateMachine {
   /**
    * Decodes a snapshot on a background thread, without touching the live state.
    *
+   * @param releaser runs a task on the group's executor, after all earlier calls, and waits for it.
+   *     The task may free the live state, so that the node needs no memory for two copies: no entry
+   *     is applied and no snapshot is captured until the result has run.
    * @return the action that replaces the live state; it runs on the group's executor
    */
-  Runnable readSnapshot(InputStream input) throws IOException;
+  Runnable readSnapshot(InputStream input, Executor releaser) throws IOException;
 
   /** A captured state. One background thread writes it at most once, and always closes it. */
   interface Snapshot extends AutoCloseable {

@@ -140,7 +140,7 @@ final class Snapshotter {
   }
 
   private Status writeCapture(SnapshotMeta meta, CompletableFuture<StateMachine.Snapshot> capture) {
-    try (StateMachine.Snapshot state = waitForCapture(capture)) {
+    try (StateMachine.Snapshot state = waitForExecutor(capture)) {
       directory.saveSnapshot(meta, output -> state.writeTo(new StoppableOutput(output)));
       return Status.OK();
     } catch (IOException | InterruptedException | ExecutionException | RuntimeException | Error e) {
@@ -150,14 +150,14 @@ final class Snapshotter {
   }
 
   /** Throws CancellationException if the replica stops first. */
-  private StateMachine.Snapshot waitForCapture(CompletableFuture<StateMachine.Snapshot> capture)
+  private <T> T waitForExecutor(CompletableFuture<T> result)
       throws InterruptedException, ExecutionException {
     while (true) {
       try {
-        return capture.get(Delivery.STOP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        return result.get(Delivery.STOP_POLL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         if (thread.isStopped()) {
-          capture.cancel(false);
+          result.cancel(false);
         }
       }
     }
@@ -169,12 +169,20 @@ final class Snapshotter {
       return false;
     }
     try (InputStream input = file.openState()) {
-      delivery.execute(stateMachine.readSnapshot(input));
+      delivery.execute(stateMachine.readSnapshot(input, this::runAndWait));
       startInterval();
       return true;
     } catch (IOException | RuntimeException | Error e) {
       thread.fail(new IOException("cannot load " + file.path() + ": " + e, e));
       return false;
+    }
+  }
+
+  private void runAndWait(Runnable task) {
+    try {
+      waitForExecutor(CompletableFuture.runAsync(task, delivery::execute));
+    } catch (InterruptedException | ExecutionException e) {
+      throw new IllegalStateException("cannot release the state that the snapshot replaces", e);
     }
   }
 

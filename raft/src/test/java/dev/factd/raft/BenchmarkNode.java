@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -151,7 +152,7 @@ final class BenchmarkNode implements StateMachine {
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) {
+  public Runnable readSnapshot(InputStream input, Executor releaser) {
     return () -> {};
   }
 }

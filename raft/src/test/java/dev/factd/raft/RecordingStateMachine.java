@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 
 /** Keeps every payload, and throws when a call violates the contract of {@link StateMachine}. */
 final class RecordingStateMachine implements StateMachine {
@@ -105,7 +106,7 @@ final class RecordingStateMachine implements StateMachine {
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
+  public Runnable readSnapshot(InputStream input, Executor releaser) throws IOException {
     DataInputStream data = new DataInputStream(input);
     List<String> loadedValues = new ArrayList<>();
     for (int remainingCount = data.readInt(); remainingCount > 0; remainingCount--) {

@@ -88,6 +88,9 @@ final class Problems {
           "%s %s, so new facts and evidence are refused. Delete data, add nodes or raise that limit."
               .formatted(node, status.getMemoryShortage()));
     }
+    if (!status.getMemoryWait().isEmpty()) {
+      problems.add(status.getMemoryWait() + ". Delete data, add nodes or raise that limit.");
+    }
     if (status.getDegradation() != Degradation.DEGRADATION_NONE) {
       problems.add(
           node

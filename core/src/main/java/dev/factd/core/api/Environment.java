@@ -1,8 +1,10 @@
 package dev.factd.core.api;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
 
@@ -54,8 +56,11 @@ public interface Environment {
   /** Returns a seed that differs between runs of the node. */
   long getRandomSeed();
 
-  /** Returns the recent use of each memory limit, without blocking. */
-  default List<MemoryUsage> getMemoryUsages() {
+  /**
+   * Returns the recent use of each memory limit, without blocking. {@code tableSize} is the memory
+   * of the node's tables. Runs on the node loop.
+   */
+  default List<MemoryLimit> measureMemory(MemorySize tableSize) {
     return List.of();
   }
 }

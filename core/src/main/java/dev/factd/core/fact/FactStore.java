@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.NoticeBatch;
 import java.io.DataInputStream;
@@ -68,8 +69,18 @@ public final class FactStore {
     return sweptRevision;
   }
 
-  public long getMemoryBytes() {
-    return facts.getMemoryBytes() + segments.table.getMemoryBytes();
+  public MemorySize getMemorySize() {
+    return facts.getMemorySize().plus(segments.table.getMemorySize());
+  }
+
+  public boolean needsCompaction() {
+    return facts.needsCompaction() || segments.table.needsCompaction();
+  }
+
+  /** See {@link RecordTable#compact}. */
+  public void compact(int count) {
+    facts.compact(count);
+    segments.table.compact(count);
   }
 
   public SplitState getSplitState() {

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -144,7 +145,13 @@ public final class FactInspector {
     if (record != null) {
       response.setDefinition(record.getDefinition()).setVersion(record.getVersion());
       if (record.isCommitted()) {
-        describeCommit(hash, record, response);
+        try {
+          describeCommit(hash, record, response);
+        } catch (RequestException _) {
+          // The node is loading a snapshot of the evidence, so the caller must ask again.
+          onLeaderStop.run();
+          return;
+        }
       }
       RepairView.Repair repair = repairs.findRepair(hash);
       if (repair != null) {

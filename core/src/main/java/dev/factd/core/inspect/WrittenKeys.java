@@ -1,5 +1,6 @@
 package dev.factd.core.inspect;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
@@ -62,8 +63,12 @@ final class WrittenKeys {
     if (!areUnknown) {
       return hashes.contains(hash);
     }
-    RootRecord row = evidence.getRecord(hash);
-    return row != null && row.writtenRevision() >= revision;
+    try {
+      RootRecord row = evidence.getRecord(hash);
+      return row != null && row.writtenRevision() >= revision;
+    } catch (RequestException _) {
+      return true; // The node is loading a snapshot, which may have any key.
+    }
   }
 
   /** Whether the entry precedes the version that its key had after the write. */

@@ -42,7 +42,7 @@ final class Heartbeats {
         Heartbeat.newBuilder()
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
-            .setMemoryShortage(member.findMemoryShortage())
+            .setMemory(member.memory.createReport())
             .addAllUnlistedShards(member.replicas.getUnlistedShards())
             .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision());
@@ -71,7 +71,7 @@ final class Heartbeats {
       member.openRootIfPermitted();
       return;
     }
-    member.memoryLimits.recordShortage(originId, heartbeat.getMemoryShortage());
+    member.memory.reports.recordReport(originId, heartbeat.getMemory(), heartbeat.getIsReady());
     member.directory.recordHeartbeat(originId, heartbeat);
     failureDetector.recordHeartbeat(originId, heartbeat.getIsServing());
     member.root.learnStableRevision(heartbeat.getStableRevision());

@@ -3,6 +3,8 @@ package dev.factd.core.node;
 import com.google.common.collect.Sets;
 import dev.factd.consensus.Members;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.memory.MemoryReports;
+import dev.factd.core.memory.ReplicaAdmission;
 import dev.factd.core.placement.ClusterObservation;
 import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
@@ -29,10 +31,18 @@ import org.jspecify.annotations.Nullable;
  * the root log follow them. Runs on the node loop.
  */
 final class LayoutController {
+  private static final int TICKS_PER_MEMORY_CHECK = 10;
+
   final LostShardFinder lostShards;
   private final RootReplica root;
   private final LeaderDirectory directory;
   private final FailureDetector failureDetector;
+  private final MemoryReports memoryReports;
+  private long tickCount;
+  // Of the last passes of SplitPlanner, of LayoutPlanner, and of isRebalancing.
+  private ReplicaAdmission splitAdmission = ReplicaAdmission.createUnlimited();
+  private ReplicaAdmission moveAdmission = ReplicaAdmission.createUnlimited();
+  private ReplicaAdmission checkedAdmission = ReplicaAdmission.createUnlimited();
 
   // These belong to one term.
   private long term;
@@ -45,11 +55,16 @@ final class LayoutController {
   private List<Integer> checkedDeadNodeIds = List.of();
   private boolean hasPlannedChanges;
 
-  LayoutController(RootReplica root, LeaderDirectory directory, FailureDetector failureDetector) {
+  LayoutController(
+      RootReplica root,
+      LeaderDirectory directory,
+      FailureDetector failureDetector,
+      MemoryReports memoryReports) {
     this.root = root;
     this.lostShards = new LostShardFinder(directory);
     this.directory = directory;
     this.failureDetector = failureDetector;
+    this.memoryReports = memoryReports;
   }
 
   /** Drops a request that cannot be logged now: its origin validates it and sends it again. */
@@ -64,6 +79,12 @@ final class LayoutController {
   }
 
   void tick() {
+    // The cached plans do not follow the memory of the nodes, which changes all the time.
+    if (++tickCount % TICKS_PER_MEMORY_CHECK == 0) {
+      plannedObservation = moveAdmission.hasRefused() ? null : plannedObservation;
+      checkedGeneration =
+          hasPlannedChanges || checkedAdmission.hasRefused() ? 0 : checkedGeneration;
+    }
     if (!mayPropose()) {
       addMissingLearners();
       return;
@@ -86,20 +107,23 @@ final class LayoutController {
       root.getGroup().changeMembers(target);
     }
     ClusterObservation observation = observeCluster(layout, members);
+    splitAdmission = new ReplicaAdmission(memoryReports);
     Optional<ClusterLayout> next =
         ShardFounding.planNextLayout(layout, shard -> lostShards.isServing(layout, shard))
             .or(
                 () ->
                     SplitPlanner.planNextLayout(
                         layout,
-                        observation,
+                        observation.withAdmission(splitAdmission),
                         lostShards::getSplitShardCount,
                         () -> findSurvivors(layout, observation)));
     if (next.isPresent()) {
       proposeLayout(next.get());
     } else if (!observation.equals(plannedObservation)) {
       plannedObservation = observation;
-      LayoutPlanner.planNextLayout(layout, observation).ifPresent(this::proposeLayout);
+      moveAdmission = new ReplicaAdmission(memoryReports);
+      LayoutPlanner.planNextLayout(layout, observation.withAdmission(moveAdmission))
+          .ifPresent(this::proposeLayout);
     }
   }
 
@@ -116,6 +140,14 @@ final class LayoutController {
     }
   }
 
+  /** Describes a rebuild, move or split that waits for memory if this node leads, or is empty. */
+  String describeMemoryWait() {
+    if (root.getLeadership() == null) {
+      return "";
+    }
+    return (moveAdmission.describeWait().isEmpty() ? splitAdmission : moveAdmission).describeWait();
+  }
+
   /** Returns whether a change is running, or would start if every node but the dead were ready. */
   boolean isRebalancing(ClusterLayout layout) {
     List<Integer> deadIds =
@@ -128,7 +160,11 @@ final class LayoutController {
       ClusterObservation observation =
           ClusterObservation.assumeConverged(
               layout, id -> deadIds.contains(id) ? NodeHealth.DEAD : NodeHealth.READY);
-      hasPlannedChanges = LayoutPlanner.planNextLayout(layout, observation).isPresent();
+      checkedAdmission = new ReplicaAdmission(memoryReports);
+      hasPlannedChanges =
+          LayoutPlanner.planNextLayout(layout, observation.withAdmission(checkedAdmission))
+                  .isPresent()
+              || !checkedAdmission.describeWait().isEmpty();
     }
     Leadership leadership = directory.getLeadership(LeaderDirectory.ROOT_GROUP);
     return hasPlannedChanges

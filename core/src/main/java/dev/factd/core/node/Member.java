@@ -3,13 +3,13 @@ package dev.factd.core.node;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.inspect.RevisionHistory;
 import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.repair.worker.CrashBackoff;
@@ -22,14 +22,11 @@ import dev.factd.core.root.RootReplica;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
-import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ShardMap;
 import java.util.Collection;
-import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +53,7 @@ final class Member implements ShardHost, RootListener {
   final MembershipCalls membershipCalls;
   final MessageRouter router;
   final Heartbeats heartbeats;
-  final MemoryLimits memoryLimits;
+  final MemoryReporter memory;
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
@@ -96,12 +93,12 @@ final class Member implements ShardHost, RootListener {
             this::getVotingTerm,
             this);
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
-    this.memoryLimits = new MemoryLimits(loop, root.getTable());
+    this.memory = new MemoryReporter(this, environment, failureDetector);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
     this.voterStatus =
         new VoterStatus(config.nodeId(), directory, shard -> getLocalStore(shard) != null);
-    this.controller = new LayoutController(root, directory, failureDetector);
+    this.controller = new LayoutController(root, directory, failureDetector, memory.reports);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
     this.lookups =
@@ -140,16 +137,6 @@ final class Member implements ShardHost, RootListener {
 
   ClusterLayout getLayout() {
     return layout;
-  }
-
-  MemoryShortage findMemoryShortage() {
-    List<MemoryUsage> usages = environment.getMemoryUsages();
-    if (usages.isEmpty()) {
-      return MemoryShortage.getDefaultInstance();
-    }
-    List<FactStore> stores =
-        shards.getReplicas().stream().map(ShardReplica::getStore).filter(Objects::nonNull).toList();
-    return new MemoryForecast(getEvidence(), stores).findShortage(usages);
   }
 
   boolean isRemoved() {
@@ -199,6 +186,7 @@ final class Member implements ShardHost, RootListener {
       nextHeartbeatNanos +=
           (latenessNanos / HEARTBEAT_INTERVAL_NANOS + 1) * HEARTBEAT_INTERVAL_NANOS;
       health.tick();
+      memory.tick();
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
@@ -359,7 +347,7 @@ final class Member implements ShardHost, RootListener {
   }
 
   @Override
-  public MemoryShortage getMemoryShortage() {
-    return memoryLimits.findWorstShortage();
+  public MemoryAdmission getMemoryAdmission() {
+    return memory.admission;
   }
 }

@@ -1,84 +1,68 @@
 package dev.factd.core.node;
 
-import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
-import dev.factd.core.root.EvidenceTable;
-import dev.factd.core.table.KeyHash;
-import dev.factd.core.table.RecordTable;
-import dev.factd.core.wire.MemoryShortage;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.table.MemorySize;
+import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Objects;
 
-/**
- * The memory that a node will use once all its facts have a commit. One thread uses an instance.
- */
+/** Estimates the future memory of a shard from a sample of its facts. */
 final class MemoryForecast {
-  // The rest is for snapshots, tombstones, and the indexes of leaderships that move to the node.
-  private static final double FULL_UTILIZATION = 0.75;
-  private static final double CRITICAL_UTILIZATION = 0.9;
-  private static final int SAMPLE_SIZE = 32;
+  private static final int COMMIT_SAMPLE_SIZE = 32;
+  private static final int SPLIT_SAMPLE_SIZE = 256;
 
-  /** The assumed growth of a record, and of the leader's index, if no larger commit is known. */
-  private static final int MIN_FIRST_COMMIT_BYTES = 192;
+  private MemoryForecast() {}
 
-  private final long reusableTombstoneBytes;
-  private long addedHeapBytes;
-  private long addedOffHeapBytes;
-
-  MemoryForecast(EvidenceTable evidence, List<FactStore> stores) {
-    reusableTombstoneBytes = evidence.getReusableBytes(KeyHash.FACT);
-    addedOffHeapBytes = -reusableTombstoneBytes - evidence.getReusableBytes(KeyHash.EVIDENCE);
-    stores.forEach(this::addStore);
+  /** Returns what the facts that have no commit will add. */
+  static MemorySize estimateFirstCommits(FactStore store) {
+    List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
+    int[] lengths =
+        sample.stream()
+            .filter(FactRecord::isCommitted)
+            .mapToInt(record -> record.getBytes().length)
+            .sorted()
+            .toArray();
+    // The lower median of at least two, so that no single large value decides.
+    int length = lengths.length < 2 ? 0 : lengths[(lengths.length - 1) / 2];
+    double uncommittedShare =
+        (double) (sample.size() - lengths.length) / Math.max(1, sample.size());
+    return MemorySize.ofRecord(Math.max(MemoryAdmission.RESERVED_COMMIT_BYTES, length))
+        .multipliedBy(uncommittedShare * store.getTable().getSize());
   }
 
-  /** Returns the most severe shortage, or the default instance if there is none. */
-  MemoryShortage findShortage(List<MemoryUsage> usages) {
-    MemoryShortage.Builder shortage = MemoryShortage.newBuilder();
-    for (MemoryUsage usage : usages) {
-      // A free cell takes only records of its size, so the critical level counts it as used.
-      boolean isCritical =
-          usage.computeUtilization(0, -reusableTombstoneBytes) >= CRITICAL_UTILIZATION;
-      boolean isFull =
-          usage.computeUtilization(addedHeapBytes, addedOffHeapBytes) >= FULL_UTILIZATION;
-      if (isCritical || (isFull && !shortage.getIsCritical())) {
-        shortage
-            .setIsCritical(isCritical)
-            .setDescription(
-                String.format(
-                    Locale.ROOT,
-                    "needs over %.0f%% of %s (%d MiB)",
-                    100 * (isCritical ? CRITICAL_UTILIZATION : FULL_UTILIZATION),
-                    usage.limitName(),
-                    usage.limitBytes() >> 20));
+  /** Returns the memory of a replica once all its facts have a commit. */
+  static MemorySize estimateReplica(FactStore store) {
+    return store.getMemorySize().plus(estimateFirstCommits(store));
+  }
+
+  /**
+   * Returns the memory of a replica of the last shard of {@code map}, whose parent is {@code
+   * store}. Tags can put any share of the facts in the child, and it gets all segments.
+   */
+  static MemorySize estimateChild(FactStore store, ShardMap map) {
+    long sampleBytes = 0;
+    long childBytes = 0;
+    for (FactRecord record : sampleFacts(store, SPLIT_SAMPLE_SIZE)) {
+      sampleBytes += record.getBytes().length;
+      if (map.getShard(record.getKey().toByteArray()) == map.shardCount() - 1) {
+        childBytes += record.getBytes().length;
       }
     }
-    return shortage.build();
+    MemorySize segmentSize = store.getSegments().getTable().getMemorySize();
+    return estimateReplica(store)
+        .minus(segmentSize)
+        .getIncrease()
+        .multipliedBy((double) childBytes / Math.max(1, sampleBytes))
+        .plus(segmentSize);
   }
 
   /** The table is in hash order, so its first page is a random sample. */
-  private void addStore(FactStore store) {
-    RecordTable table = store.getTable();
+  private static List<FactRecord> sampleFacts(FactStore store, int count) {
     LongArrayList hashes = new LongArrayList();
-    var _ = table.collectPage(0, SAMPLE_SIZE, hashes);
-    long committedCount = 0;
-    long committedBytes = 0;
-    for (long hash : hashes) {
-      FactRecord record = store.getCopy(hash);
-      if (record != null && record.isCommitted()) {
-        committedCount++;
-        committedBytes += record.getBytes().length;
-      }
-    }
-    long meanBytes = Math.max(MIN_FIRST_COMMIT_BYTES, committedBytes / Math.max(1, committedCount));
-    long uncommittedCount =
-        table.getSize() * (hashes.size() - committedCount) / Math.max(1, hashes.size());
-    if (meanBytes > RecordTable.MAX_OFF_HEAP_RECORD_BYTES) {
-      addedHeapBytes += uncommittedCount * meanBytes;
-    } else {
-      addedOffHeapBytes += uncommittedCount * meanBytes;
-    }
-    addedOffHeapBytes -= table.getReusableBytes();
+    var _ = store.getTable().collectPage(0, count, hashes);
+    return hashes.longStream().mapToObj(store::getCopy).filter(Objects::nonNull).toList();
   }
 }

@@ -1,104 +1,134 @@
 package dev.factd.core.node;
 
-import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.MemoryUsage;
+import com.google.common.collect.Comparators;
+import dev.factd.core.admission.Handlers;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.MemoryShortage;
+import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteRequest;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Refuses requests that add data while any node reports a memory shortage. A replica must apply
- * whatever is logged, so only the node that receives a request can refuse it. Thread-safe.
- */
+/** Refuses, with OVERLOADED, the writes and defines whose bytes do not fit. Thread-safe. */
 final class MemoryLimits {
-  // Covers a restart, during which the node is as full as before.
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
-  private static final int MAX_CRITICAL_TOMBSTONE_COUNT = 4 * Limits.MAX_BATCH_COUNT;
+  // Deletes end a shortage, so this many tombstones of facts are admitted at every level.
+  private static final int RESERVED_TOMBSTONE_COUNT = 4 * Limits.MAX_BATCH_COUNT;
+  // The versions and lengths in a record, and its slots in the hash tables.
+  private static final int RECORD_OVERHEAD_BYTES = 16;
+  private static final MemorySize SLOT_SIZE = MemorySize.ofOffHeap(64);
 
-  private record Report(MemoryShortage shortage, long receivedNanos) {}
+  /** What a request adds. It is admitted up to the lowest level of its changes. */
+  private static final class Growth {
+    MemorySize size = MemorySize.ZERO;
+    @Nullable MemoryLevel level;
 
-  private final EventLoop loop;
+    void addRecord(int length, MemoryLevel changeLevel) {
+      add(MemorySize.ofRecord(length + RECORD_OVERHEAD_BYTES).plus(SLOT_SIZE), changeLevel);
+    }
+
+    void add(MemorySize addedSize, MemoryLevel changeLevel) {
+      size = size.plus(addedSize);
+      level = level == null ? changeLevel : Comparators.min(level, changeLevel);
+    }
+  }
+
+  private final MemoryAdmission admission;
   private final EvidenceTable evidence;
-  private final Map<Integer, Report> reports = new ConcurrentSkipListMap<>();
 
-  MemoryLimits(EventLoop loop, EvidenceTable evidence) {
-    this.loop = loop;
+  MemoryLimits(MemoryAdmission admission, EvidenceTable evidence) {
+    this.admission = admission;
     this.evidence = evidence;
   }
 
-  /** {@code shortage} is the default instance if the node has none. Runs on the node loop. */
-  void recordShortage(int nodeId, MemoryShortage shortage) {
-    long now = loop.getNanoTime();
-    reports.values().removeIf(report -> now - report.receivedNanos() > REPORT_TIMEOUT_NANOS);
-    if (shortage.getDescription().isEmpty()) {
-      reports.remove(nodeId);
-    } else {
-      reports.put(nodeId, new Report(shortage, now));
+  <T> CompletableFuture<T> admitDefine(
+      DefineRequest request, Supplier<CompletableFuture<T>> handler) {
+    Growth growth = new Growth();
+    for (Definition definition : request.getDefinitionsList()) {
+      addDefinition(growth, definition);
     }
+    return runStep(growth, handler);
   }
 
-  MemoryShortage getShortage(int nodeId) {
-    Report report = reports.get(nodeId);
-    return report == null ? MemoryShortage.getDefaultInstance() : report.shortage();
-  }
-
-  /** Throws OVERLOADED if any node has a shortage. */
-  void checkGrowth() {
-    checkNodes(false, "delete data, add nodes or raise that limit before adding data");
-  }
-
-  /** Throws OVERLOADED if the write needs memory that a node lacks. */
-  void checkWrite(WriteRequest request) {
-    if (reports.isEmpty()) {
-      return;
-    }
+  <T> CompletableFuture<T> admitWrite(
+      WriteRequest request, Supplier<CompletableFuture<T>> handler) {
+    Growth growth = new Growth();
     for (Change change : request.getChangesList()) {
-      if (change.hasRedefineFact() || (change.hasPut() && isGrowing(change.getPut()))) {
-        checkGrowth();
-      } else if ((change.hasDeleteFact() || change.hasInvalidateFact())
-          && evidence.getRowCount(KeyHash.FACT) >= MAX_CRITICAL_TOMBSTONE_COUNT) {
-        checkNodes(true, "further changes of facts must wait for the next sweep of tombstones");
+      switch (change.getChangeCase()) {
+        case PUT -> addPut(growth, change.getPut());
+        case REDEFINE_FACT -> {
+          // The root log has a copy until the next sweep.
+          growth.addRecord(change.getSerializedSize(), MemoryLevel.NEW_DATA);
+          addDefinition(growth, change.getRedefineFact());
+        }
+        case DELETE_FACT, INVALIDATE_FACT -> {
+          if (evidence.getRowCount(KeyHash.FACT) >= RESERVED_TOMBSTONE_COUNT) {
+            growth.addRecord(change.getSerializedSize(), MemoryLevel.GROWTH);
+          }
+        }
+        case SET_FUNCTION_VERSION -> {
+          String function = change.getSetFunctionVersion().getFunction();
+          if (evidence.getRecord(KeyHash.of(KeyHash.FUNCTION, function)) == null) {
+            growth.addRecord(change.getSerializedSize(), MemoryLevel.GROWTH);
+          }
+        }
+        case DELETE_EVIDENCE, SET_HOLD_POLICY, CHANGE_NOT_SET -> {}
       }
     }
+    return runStep(growth, handler);
   }
 
-  private boolean isGrowing(Put put) {
+  private static void addDefinition(Growth growth, Definition definition) {
+    growth.addRecord(
+        definition.getSerializedSize() + MemoryAdmission.RESERVED_COMMIT_BYTES,
+        MemoryLevel.NEW_DATA);
+  }
+
+  private void addPut(Growth growth, Put put) {
     RootRecord row = evidence.getRecord(KeyHash.of(KeyHash.EVIDENCE, put.getKey()));
-    return row == null
-        || row.isDeleted()
-        || MemoryUsage.isGrowth(row.value().size(), put.getValue().size());
+    if (row == null || row.isDeleted()) {
+      growth.addRecord(put.getSerializedSize(), MemoryLevel.NEW_DATA);
+      return;
+    }
+    int keyBytes = row.key().size() + RECORD_OVERHEAD_BYTES;
+    int addedBytes = put.getValue().size() - row.value().size();
+    // A shorter value also adds to one kind of memory if it leaves the heap.
+    MemorySize addedSize =
+        MemorySize.ofRecord(keyBytes + put.getValue().size())
+            .minus(MemorySize.ofRecord(keyBytes + row.value().size()))
+            .getIncrease();
+    if (addedBytes > Math.max(MemoryLevel.MAX_VARIATION_BYTES, row.value().size() / 8)) {
+      growth.add(addedSize, MemoryLevel.NEW_DATA);
+    } else if (addedSize.getTotalBytes() > 0) {
+      growth.add(addedSize, MemoryLevel.ofGrowth(addedBytes));
+    }
   }
 
-  /** Returns the most severe shortage of any node, or the default instance. */
-  MemoryShortage findWorstShortage() {
-    return reports.isEmpty()
-        ? MemoryShortage.getDefaultInstance()
-        : reports.values().stream()
-            .map(Report::shortage)
-            .max(Comparator.comparing(MemoryShortage::getIsCritical))
-            .orElse(MemoryShortage.getDefaultInstance());
-  }
-
-  private void checkNodes(boolean isCriticalOnly, String remedy) {
-    reports.forEach(
-        (nodeId, report) -> {
-          if (!isCriticalOnly || report.shortage().getIsCritical()) {
-            throw new RequestException(
-                ErrorCode.ERROR_CODE_OVERLOADED,
-                "node %s is short of memory: it %s; %s"
-                    .formatted(nodeId, report.shortage().getDescription(), remedy));
-          }
-        });
+  private <T> CompletableFuture<T> runStep(Growth growth, Supplier<CompletableFuture<T>> handler) {
+    if (growth.level == null) {
+      return handler.get();
+    }
+    MemoryAdmission.Refusal refusal = admission.tryReserve(growth.size, growth.level);
+    if (refusal != null) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          refusal.reason()
+              + (refusal.isTemporary()
+                  ? " for the data that is being added"
+                  : "; delete data, add nodes or raise that limit before adding data"));
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Handlers.runHandler(handler, () -> admission.endStep(growth.size), result);
+    return result;
   }
 }

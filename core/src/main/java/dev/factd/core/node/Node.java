@@ -67,6 +67,7 @@ public final class Node implements NodeApi {
   private final RequestQueue defineQueue;
   private final ClusterCalls calls;
   private final DefinitionLimits definitionLimits;
+  private final MemoryLimits memoryLimits;
   private final ClientWrites writes;
   private final SubscriptionCalls subscriptions;
   private final InspectionCalls inspections;
@@ -80,6 +81,7 @@ public final class Node implements NodeApi {
     this.member = new Member(config, environment, random);
     this.calls = new ClusterCalls(member);
     this.definitionLimits = new DefinitionLimits(member, calls);
+    this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
     this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
@@ -147,10 +149,12 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkWrite(request);
-          member.memoryLimits.checkWrite(request);
-          return versionGuard
-              .checkWrite(request)
-              .thenCompose(_ -> writes.submitWrite(request, cancellation));
+          return memoryLimits.admitWrite(
+              request,
+              () ->
+                  versionGuard
+                      .checkWrite(request)
+                      .thenCompose(_ -> writes.submitWrite(request, cancellation)));
         });
   }
 
@@ -185,16 +189,18 @@ public final class Node implements NodeApi {
         () -> {
           Requests.checkBatch("definitions", request.getDefinitionsCount(), request);
           request.getDefinitionsList().forEach(Requests::checkDefinition);
-          member.memoryLimits.checkGrowth();
           definitionLimits.checkBacklog(request.getDefinitionsList());
-          return definitionLimits
-              .checkFunctions(request.getDefinitionsList())
-              .thenCompose(
-                  _ ->
-                      defineQueue.submitRequest(
-                          request.getDefinitionsCount() + DEFINE_OVERHEAD_COUNT,
-                          cancellation,
-                          () -> defineInShards(request)));
+          return memoryLimits.admitDefine(
+              request,
+              () ->
+                  definitionLimits
+                      .checkFunctions(request.getDefinitionsList())
+                      .thenCompose(
+                          _ ->
+                              defineQueue.submitRequest(
+                                  request.getDefinitionsCount() + DEFINE_OVERHEAD_COUNT,
+                                  cancellation,
+                                  () -> defineInShards(request))));
         });
   }
 

@@ -85,10 +85,8 @@ final class StatusReader {
                       .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)
                       .setMemoryShortage(
-                          member
-                              .memoryLimits
-                              .getShortage(member.getConfig().nodeId())
-                              .getDescription())
+                          member.memory.reports.describeShortage(member.getConfig().nodeId()))
+                      .setMemoryWait(member.controller.describeMemoryWait())
                       .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
               member.root.fillStatus(status);
               if (!member.root.isOpen()) {

@@ -1,5 +1,6 @@
 package dev.factd.core.placement;
 
+import dev.factd.core.memory.ReplicaAdmission;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.EntryPosition;
 import java.util.HashMap;
@@ -17,7 +18,21 @@ import java.util.function.IntFunction;
 public record ClusterObservation(
     Map<Integer, NodeHealth> nodeHealth,
     Set<Integer> rootVoters,
-    Map<Integer, ShardReport> shardReports) {
+    Map<Integer, ShardReport> shardReports,
+    ReplicaAdmission admission) {
+  private static final ReplicaAdmission UNLIMITED = ReplicaAdmission.createUnlimited();
+
+  /** Creates the observation of nodes that have the memory for any replica. */
+  public ClusterObservation(
+      Map<Integer, NodeHealth> nodeHealth,
+      Set<Integer> rootVoters,
+      Map<Integer, ShardReport> shardReports) {
+    this(nodeHealth, rootVoters, shardReports, UNLIMITED);
+  }
+
+  public ClusterObservation withAdmission(ReplicaAdmission next) {
+    return new ClusterObservation(nodeHealth, rootVoters, shardReports, next);
+  }
 
   /**
    * What a shard's leader reports.

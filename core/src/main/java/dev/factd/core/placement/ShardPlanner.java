@@ -2,6 +2,7 @@ package dev.factd.core.placement;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
@@ -62,7 +63,8 @@ final class ShardPlanner {
   List<Integer> chooseNewReplicas() {
     List<Integer> replicas = List.of();
     for (int count = 0; count < layout.getReplicaCount(); count++) {
-      replicas = findBestMove(replicas, NO_SOURCE).map(Move::target).orElse(replicas);
+      replicas =
+          findBestMove(placements.size(), replicas, NO_SOURCE).map(Move::target).orElse(replicas);
     }
     return replicas.stream().sorted(comparingInt(id -> leaderCounts.get((int) id))).toList();
   }
@@ -95,7 +97,7 @@ final class ShardPlanner {
     for (int nodeId : Layouts.subtract(target, report.voters())) {
       // A silent node among the old replicas is only demoted.
       if (pool.isSilent(nodeId) && !placement.getReplicasList().contains(nodeId)) {
-        findBestMove(target, nodeId).ifPresent(move -> startMove(shard, move));
+        findBestMove(shard, target, nodeId).ifPresent(move -> startMove(shard, move));
         return;
       }
     }
@@ -109,7 +111,7 @@ final class ShardPlanner {
     if (evicted.isEmpty() && replicas.size() >= layout.getReplicaCount()) {
       return;
     }
-    Optional<Move> move = findBestMove(replicas, evicted.orElse(NO_SOURCE));
+    Optional<Move> move = findBestMove(shard, replicas, evicted.orElse(NO_SOURCE));
     if (move.isPresent() && !startMove(shard, move.get())) {
       isRepairWaiting = true;
     }
@@ -136,7 +138,11 @@ final class ShardPlanner {
         }
       }
     }
-    moves.stream().min(orderMoves()).ifPresent(move -> startMove(shard, move));
+    moves.stream()
+        .sorted(orderMoves())
+        .filter(move -> admitsReplica(shard, move.destination(), MemoryLevel.NEW_DATA))
+        .findFirst()
+        .ifPresent(move -> startMove(shard, move));
   }
 
   private void balanceLeader(int shard) {
@@ -158,10 +164,36 @@ final class ShardPlanner {
             });
   }
 
-  private Optional<Move> findBestMove(List<Integer> replicas, int source) {
-    return pool.listDestinations(replicas).stream()
-        .map(destination -> createMove(replicas, source, destination))
-        .min(orderMoves());
+  /** Finds a destination for a replica that the shard needs. A new shard has no placement yet. */
+  private Optional<Move> findBestMove(int shard, List<Integer> replicas, int source) {
+    observation.admission().startSearch();
+    Optional<Move> best =
+        pool.listDestinations(replicas).stream()
+            .map(destination -> createMove(replicas, source, destination))
+            .sorted(orderMoves())
+            .filter(move -> admitsReplica(shard, move.destination(), MemoryLevel.REPLICA))
+            .findFirst();
+    if (best.isEmpty()) {
+      observation.admission().recordFailedSearch();
+    }
+    return best;
+  }
+
+  private boolean admitsReplica(int shard, int nodeId, MemoryLevel level) {
+    if (shard < placements.size() && placements.get(shard).getReplicasList().contains(nodeId)) {
+      return true;
+    }
+    List<Integer> incomingShards = new ArrayList<>();
+    for (int other = 0; other < placements.size(); other++) {
+      Placement placement = placements.get(other);
+      boolean isPending = layout.getHasPendingShard() && other == placements.size() - 1;
+      if (placement.getReplicasList().contains(nodeId)
+          ? isPending
+          : other != shard && placement.getTargetList().contains(nodeId)) {
+        incomingShards.add(other);
+      }
+    }
+    return observation.admission().admitsReplica(shard, nodeId, incomingShards, level);
   }
 
   private static Move createMove(List<Integer> replicas, int source, int destination) {

@@ -8,11 +8,14 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.inspect.RepairStatistics;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Notice;
 import java.util.List;
@@ -22,6 +25,12 @@ final class CommitWriter {
   /** The result of {@link #writeCommit} if the commit was written. No key has this hash. */
   static final long COMMITTED = 0;
 
+  /** The result of {@link #writeCommit} if a node lacks the memory. No key has this hash. */
+  static final long LACKS_MEMORY = 15;
+
+  /** Like {@link #LACKS_MEMORY}, but the next reports of the nodes may show enough. */
+  static final long AWAITS_MEMORY_REPORT = 19;
+
   // A larger closure becomes a segment, which dependents refer to instead of copying it. Facts and
   // functions have a higher limit, since a check skips them unless a definition has changed.
   private static final int MAX_INLINE_CHECKED_COUNT = 40;
@@ -29,21 +38,23 @@ final class CommitWriter {
 
   private final LeaderTerm term;
   private final DependencyIndex index;
+  private final MemoryAdmission admission;
   private final RepairStatistics statistics;
   private final ClosureBuilder builder = new ClosureBuilder();
   private final ByteWriter writer = new ByteWriter();
   private long commitCount;
 
-  CommitWriter(LeaderTerm term, DependencyIndex index) {
+  CommitWriter(LeaderTerm term, DependencyIndex index, MemoryAdmission admission) {
     this.term = term;
     this.index = index;
+    this.admission = admission;
     this.statistics = new RepairStatistics(term.loop().getNanoTime());
   }
 
   /**
    * Validates the closure and, in the same step, marks the fact pending. Returns {@link
-   * #COMMITTED}, or else the hash of a changed key, which is {@link StaleFinder#UNKNOWN_KEY} within
-   * a segment.
+   * #COMMITTED}, {@link #LACKS_MEMORY}, {@link #AWAITS_MEMORY_REPORT}, or else the hash of a
+   * changed key, which is {@link StaleFinder#UNKNOWN_KEY} within a segment.
    */
   long writeCommit(
       Task task, FactRecord stored, Computation computation, ByteString value, long counter) {
@@ -58,10 +69,10 @@ final class CommitWriter {
       long changedHash = closure.findChangedEntry(term.evidence());
       return changedHash == 0 ? StaleFinder.UNKNOWN_KEY : changedHash;
     }
+    long segmentId = 0;
     if (isWide) {
       writer.writeLong(term.shard()).writeLong(term.number()).writeLong(counter);
-      long segmentId = KeyHash.of(KeyHash.SEGMENT, writer.takeBytes());
-      index.addSegment(segmentId, encoding);
+      segmentId = KeyHash.of(KeyHash.SEGMENT, writer.takeBytes());
       builder.addSegment(segmentId);
       computation.addOwnEntries(builder);
       closure = builder.takeClosure();
@@ -83,18 +94,56 @@ final class CommitWriter {
             closure,
             computation.getInputRefs());
     FactRecord record = term.encoder().commit(stored, commit);
+    MemorySize addedSize = computeGrowth(stored, record, isWide ? encoding.length : 0);
+    if (addedSize.getTotalBytes() > 0) {
+      MemoryAdmission.Refusal refusal =
+          admission.tryReserve(addedSize, MemoryLevel.ofGrowth(addedSize.getTotalBytes()));
+      if (refusal != null) {
+        return refusal.isTemporary() ? AWAITS_MEMORY_REPORT : LACKS_MEMORY;
+      }
+    }
+    if (isWide) {
+      index.addSegment(segmentId, encoding);
+    }
     Notice.Builder notice =
         Notice.newBuilder()
             .setKeyBytes(record.getKey())
             .setRevision(revision)
             .setIsUnchanged(isUnchanged);
     term.log().writeFact(task.hash, record, notice);
+    if (addedSize.getTotalBytes() > 0) {
+      Runnable endStep = () -> admission.endStep(addedSize);
+      term.log().addCallback(endStep, endStep);
+    }
     if (!hasSameDependencies(stored, record, commit.inputs())) {
       index.indexFact(task.hash, builder.expandClosure(stored), closure);
     }
     commitCount++;
     statistics.recordCommit(task.createdNanos, term.loop().getNanoTime());
     return COMMITTED;
+  }
+
+  /** Returns what {@code next} and its own segment of {@code segmentBytes} add to a replica. */
+  private MemorySize computeGrowth(FactRecord stored, FactRecord next, int segmentBytes) {
+    MemorySize growth =
+        MemorySize.ofRecord(next.getBytes().length)
+            .minus(MemorySize.ofRecord(stored.getBytes().length));
+    if (segmentBytes > 0) {
+      // A wide commit refers to its own segment only.
+      Closure previous = stored.getListedClosure();
+      byte[] replaced =
+          previous.getSegmentCount() == 1 && previous.getEntryCount() == 0
+              ? term.store().getSegments().get(previous.getSegmentId(0))
+              : null;
+      growth =
+          growth
+              .plus(MemorySize.ofRecord(segmentBytes))
+              .minus(MemorySize.ofRecord(replaced == null ? 0 : replaced.length));
+    }
+    boolean isReserved =
+        !stored.isCommitted()
+            && growth.getIncrease().getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES;
+    return isReserved ? MemorySize.ZERO : growth.getIncrease();
   }
 
   /** Whether both commits need the same postings in the reverse index. */

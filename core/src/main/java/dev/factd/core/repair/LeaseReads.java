@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import com.google.common.collect.Lists;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
@@ -102,7 +103,13 @@ final class LeaseReads {
     }
     while (!read.isComplete()) {
       InputRef next = InputRef.of(read.request.getKeys(read.inputs.size()));
-      ResolvedInput input = resolver.resolveInput(next);
+      ResolvedInput input;
+      try {
+        input = resolver.resolveInput(next);
+      } catch (RequestException _) {
+        parkTask(lease, read.request, List.of());
+        return;
+      }
       if (input == null) {
         awaitInput(lease, read, next);
         return;

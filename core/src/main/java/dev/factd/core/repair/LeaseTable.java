@@ -176,7 +176,10 @@ final class LeaseTable {
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
     attempt.failedOffer = lease.offer;
     attempt.count++;
-    lease.offer.recordFailure();
+    // A limit of the nodes says nothing about the worker.
+    if (cause != Outcome.OUTCOME_LIMIT_EXCEEDED) {
+      lease.offer.recordFailure();
+    }
     tasks.setFailure(task, message);
     if (!task.function.shouldTryNextWorker(attempt.count)) {
       attempt.backoffCount++;

@@ -1,8 +1,8 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.LeadershipCheck;
 import dev.factd.core.repair.input.ShardRouter;
-import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.RepairReport;
 
 /** What the repairs of a shard need from the rest of their node. Runs on the shard loop. */
@@ -19,6 +19,5 @@ public interface RepairHost extends ShardRouter, LeadershipCheck {
 
   void sendRepairReport(RepairReport report);
 
-  /** Returns the most severe memory shortage of any node, or the default instance. */
-  MemoryShortage getMemoryShortage();
+  MemoryAdmission getMemoryAdmission();
 }

@@ -1,7 +1,6 @@
 package dev.factd.core.repair;
 
 import com.google.common.base.Ascii;
-import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
@@ -25,14 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Checks the results of workers against their fencing tokens, and applies those that pass. */
 final class ResultValidator {
   private static final int MAX_FAILURE_LENGTH = 2000;
-  // Nodes reserve memory for a first value of this size.
-  private static final int RESERVED_VALUE_BYTES = 128;
+  private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_REPORTED_MICROS = TimeUnit.HOURS.toMicros(1);
   // No repair waits for an outcome, so it can travel with the next lease.
   private static final long OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LeaderTerm term;
-  private final RepairHost host;
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final WorkerPool workers;
@@ -42,13 +39,11 @@ final class ResultValidator {
 
   ResultValidator(
       LeaderTerm term,
-      RepairHost host,
       TaskTable tasks,
       LeaseTable leases,
       WorkerPool workers,
       CommitWriter commits) {
     this.term = term;
-    this.host = host;
     this.tasks = tasks;
     this.leases = leases;
     this.workers = workers;
@@ -211,18 +206,21 @@ final class ResultValidator {
       tasks.remove(task);
       return Outcome.OUTCOME_FACT_CURRENT;
     }
-    if (MemoryUsage.isGrowth(RESERVED_VALUE_BYTES, valueBytes)
-        && host.getMemoryShortage().getIsCritical()
-        && MemoryUsage.isGrowth(stored.getValue().size(), valueBytes)) {
+    long changedHash =
+        lease.isSuperseded
+            ? StaleFinder.UNKNOWN_KEY
+            : commits.writeCommit(task, stored, computation, result.getValue(), lease.counter);
+    if (changedHash == CommitWriter.LACKS_MEMORY) {
       String message =
           "a node lacks the memory for a value of " + valueBytes + " bytes; see 'factd status'";
       leases.fail(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }
-    long changedHash =
-        lease.isSuperseded
-            ? StaleFinder.UNKNOWN_KEY
-            : commits.writeCommit(task, stored, computation, result.getValue(), lease.counter);
+    if (changedHash == CommitWriter.AWAITS_MEMORY_REPORT) {
+      leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      tasks.defer(task, MEMORY_RETRY_NANOS);
+      return Outcome.OUTCOME_TOKEN_SUPERSEDED;
+    }
     if (changedHash != CommitWriter.COMMITTED) {
       task.hints = computation.getInputRefs();
       tasks.recordSupersededRun(task, changedHash);

@@ -79,8 +79,8 @@ public final class ShardRepairs {
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver);
     cycles = new CycleDetector(term, host, tasks, waits);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
-    commits = new CommitWriter(term, index);
-    results = new ResultValidator(term, host, tasks, leases, workers, commits);
+    commits = new CommitWriter(term, index, host.getMemoryAdmission());
+    results = new ResultValidator(term, tasks, leases, workers, commits);
     starter =
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);

@@ -90,9 +90,9 @@ final class Sweeper {
   private long getIntervalNanos() {
     long intervalMillis = host.getSweepIntervalMillis();
     return TimeUnit.MILLISECONDS.toNanos(
-        host.getMemoryShortage().getDescription().isEmpty()
-            ? intervalMillis
-            : Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS));
+        host.getMemoryAdmission().hasShortage()
+            ? Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS)
+            : intervalMillis);
   }
 
   private void markFacts(LongArrayList hashes, long revision) {

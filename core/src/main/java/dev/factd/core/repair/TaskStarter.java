@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import com.google.common.collect.Iterables;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -166,7 +167,13 @@ final class TaskStarter {
     List<InputRef> missing = new ArrayList<>();
     long byteCount = 0;
     for (InputRef hint : hints) {
-      ResolvedInput input = resolver.resolveInput(hint);
+      ResolvedInput input;
+      try {
+        input = resolver.resolveInput(hint);
+      } catch (RequestException _) {
+        tasks.defer(task, 0);
+        return null;
+      }
       if (input != null) {
         // No lease carries the values past this size.
         inputs.add(byteCount < LeaseTable.MAX_ATTACHED_BYTES ? input : input.withoutLargeValue());
@@ -227,9 +234,15 @@ final class TaskStarter {
     // The commit would then claim a revision at which it was not current.
     if (computation.getNewestRevision() > term.evidence().getRevision()) {
       tasks.defer(task, 0);
-    } else if (commits.writeCommit(
-            task, stored, computation, stored.getValue(), leases.takeCounter())
-        == CommitWriter.COMMITTED) {
+      return;
+    }
+    long result =
+        commits.writeCommit(task, stored, computation, stored.getValue(), leases.takeCounter());
+    if (result == CommitWriter.LACKS_MEMORY || result == CommitWriter.AWAITS_MEMORY_REPORT) {
+      // The hints cause a run, whose result then waits or fails.
+      task.hints = computation.getInputRefs();
+    }
+    if (result == CommitWriter.COMMITTED) {
       cutoffCount++;
       tasks.remove(task);
     } else {

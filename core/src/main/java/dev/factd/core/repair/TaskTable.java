@@ -11,6 +11,7 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.repair.input.InputPublisher;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.policy.Repair;
@@ -60,6 +61,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private final RunHistory runs;
   private final Listener listener;
   private final TaskTimers timers;
+  private final FailureMessages failureMessages = new FailureMessages();
   // Oldest first.
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
   // A waiter outlives the task if the fact is stale again before its commit has applied.
@@ -340,9 +342,13 @@ final class TaskTable implements InputPublisher.Repairs {
   /** Only a task with an attempt can have a failure. */
   void setFailure(Task task, @Nullable String failure) {
     Attempt attempt = task.attempt;
-    if (attempt != null && !Objects.equals(failure, attempt.failure)) {
-      task.function.addFailedCount((failure == null ? 0 : 1) - (attempt.failure == null ? 0 : 1));
-      attempt.failure = failure;
+    if (attempt == null) {
+      return;
+    }
+    String previous = attempt.failure;
+    attempt.failure = failureMessages.replaceMessage(previous, failure);
+    if (!Objects.equals(previous, attempt.failure)) {
+      task.function.addFailedCount((failure == null ? 0 : 1) - (previous == null ? 0 : 1));
       if (failure != null) {
         runs.recordFailure(task, attempt);
         withdrawValue(task, attempt);

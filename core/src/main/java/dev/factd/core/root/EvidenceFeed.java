@@ -202,7 +202,9 @@ final class EvidenceFeed {
 
   /** Applies the entries that have become stable. */
   void applyStableEntries() {
-    while (!unstable.isEmpty() && isStable(unstable.getFirst())) {
+    while (!state.table.getRows().lacksValues
+        && !unstable.isEmpty()
+        && isStable(unstable.getFirst())) {
       UnstableEntry next = unstable.remove();
       applier.applyStableEntry(
           next.entry().getRevision(),

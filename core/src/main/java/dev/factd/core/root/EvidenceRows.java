@@ -1,8 +1,11 @@
 package dev.factd.core.root;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
+import dev.factd.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -23,12 +26,44 @@ final class EvidenceRows {
 
   // Excludes the queued tombstones whose keys have been written again.
   int tombstoneCount;
+  boolean lacksValues;
 
   EvidenceRows(int... expectedSizes) {
     for (int kind = 0; kind < KIND_COUNT; kind++) {
       records[kind] = new RecordTable(expectedSizes[kind]);
       versions[kind] = new LongTable(expectedSizes[kind]);
     }
+  }
+
+  /** Returns rows that share all tables with these, apart from the records of evidence. */
+  EvidenceRows copyWithoutValues() {
+    EvidenceRows copy = new EvidenceRows(0, 0, 0);
+    System.arraycopy(versions, 0, copy.versions, 0, KIND_COUNT);
+    copy.records[KeyHash.FACT] = records[KeyHash.FACT];
+    copy.records[KeyHash.FUNCTION] = records[KeyHash.FUNCTION];
+    copy.newestTombstoneRevision = newestTombstoneRevision;
+    copy.newestDefinitionRevision = newestDefinitionRevision;
+    copy.lacksValues = true;
+    return copy;
+  }
+
+  /** Throws UNAVAILABLE for the records that {@link #copyWithoutValues} has left out. */
+  RecordTable getRecords(int kind) {
+    if (lacksValues && kind == KeyHash.EVIDENCE) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE, "the node is loading a snapshot of the evidence");
+    }
+    return records[kind];
+  }
+
+  MemorySize getMemorySize() {
+    MemorySize size = MemorySize.ZERO;
+    for (int kind = 0; kind < KIND_COUNT; kind++) {
+      size =
+          size.plus(records[kind].getMemorySize())
+              .plus(MemorySize.ofOffHeap(versions[kind].getMemoryBytes()));
+    }
+    return size;
   }
 
   void put(long hash, RootRecord record, byte[] encoded) {

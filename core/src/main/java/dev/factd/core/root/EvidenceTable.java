@@ -2,7 +2,9 @@ package dev.factd.core.root;
 
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.MemorySize;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +86,9 @@ public final class EvidenceTable {
     return (rows.versions[KeyHash.getKind(hash)].get(hash) & 1) != 0;
   }
 
+  /** Throws UNAVAILABLE for an evidence key after {@link #releaseValues}. */
   public @Nullable RootRecord getRecord(long hash) {
-    byte[] bytes = rows.records[KeyHash.getKind(hash)].get(hash);
+    byte[] bytes = rows.getRecords(KeyHash.getKind(hash)).get(hash);
     if (bytes == null) {
       return null;
     }
@@ -106,12 +109,17 @@ public final class EvidenceTable {
 
   /** Pages through the hashes of one kind; see {@link dev.factd.core.table.LongTable}. */
   public long collectPage(int kind, long cursor, int count, LongList output) {
-    return rows.records[kind].collectPage(cursor, count, output);
+    return rows.getRecords(kind).collectPage(cursor, count, output);
   }
 
-  /** See {@link dev.factd.core.table.RecordTable#getReusableBytes}. */
-  public long getReusableBytes(int kind) {
-    return rows.records[kind].getReusableBytes();
+  /** Runs on the node loop. */
+  public MemorySize getMemorySize() {
+    return rows.getMemorySize();
+  }
+
+  /** See {@link dev.factd.core.table.RecordTable#compact}. Runs on the node loop. */
+  public void compact(int count) {
+    Arrays.stream(rows.records).forEach(table -> table.compact(count));
   }
 
   public int getRowCount(int kind) {
@@ -164,6 +172,14 @@ public final class EvidenceTable {
 
   EvidenceRows getRows() {
     return rows;
+  }
+
+  /**
+   * Frees the evidence records, and keeps their versions, until {@link #replaceRows}. No entry may
+   * be applied meanwhile.
+   */
+  void releaseValues() {
+    rows = rows.copyWithoutValues();
   }
 
   void replaceRows(EvidenceRows replacement) {

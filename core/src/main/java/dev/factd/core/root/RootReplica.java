@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -374,9 +375,24 @@ public final class RootReplica implements StateMachine {
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
-    RootSnapshot.Contents contents = RootSnapshot.read(input);
+  public Runnable readSnapshot(InputStream input, Executor releaser) throws IOException {
+    RootSnapshot.Contents contents =
+        RootSnapshot.read(
+            input,
+            revision -> {
+              if (state.table.getRevision() > 0) {
+                releaser.execute(() -> releaseValuesBefore(revision));
+              }
+              return state.table.getRevision() < revision;
+            });
     return () -> installSnapshot(contents);
+  }
+
+  /** No barrier passes until the snapshot of {@code revision} is installed, since it is stable. */
+  private void releaseValuesBefore(long revision) {
+    if (state.table.getRevision() < revision) {
+      state.table.releaseValues();
+    }
   }
 
   private void installSnapshot(RootSnapshot.Contents contents) {

@@ -12,8 +12,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /** The stable root state, and the committed entries after it that are not yet stable. */
 final class RootSnapshot implements StateMachine.Snapshot {
@@ -54,7 +55,9 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .build();
     this.history = state.history.copyForSnapshot();
     this.tables =
-        Arrays.stream(state.table.getRows().records).map(RecordTable::captureSnapshot).toList();
+        IntStream.range(0, EvidenceRows.KIND_COUNT)
+            .mapToObj(kind -> state.table.getRows().getRecords(kind).captureSnapshot())
+            .toList();
     this.unstableEntries = unstableEntries;
   }
 
@@ -81,14 +84,24 @@ final class RootSnapshot implements StateMachine.Snapshot {
   }
 
   static Contents read(InputStream stream) throws IOException {
+    return read(stream, _ -> true);
+  }
+
+  /** The result has no rows unless {@code needsRows} accepts the snapshot's revision. */
+  static Contents read(InputStream stream, LongPredicate needsRows) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     RootSnapshotHeader header =
         new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
     WriteHistory history = WriteHistory.readFrom(input);
-    EvidenceRows rows = new EvidenceRows(input.readInt(), input.readInt(), input.readInt());
+    int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
+    boolean keepsRows = needsRows.test(header.getRevision());
+    EvidenceRows rows = keepsRows ? new EvidenceRows(rowCounts) : new EvidenceRows(0, 0, 0);
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
       RecordTable.readRecords(
-          input, (hash, bytes) -> rows.put(hash, RootRecord.decode(bytes), bytes));
+          input,
+          keepsRows
+              ? (hash, bytes) -> rows.put(hash, RootRecord.decode(bytes), bytes)
+              : (_, _) -> {});
     }
     rows.sortTombstones();
     List<FeedEntry> unstableEntries = new ArrayList<>();

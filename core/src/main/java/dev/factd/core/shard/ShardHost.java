@@ -3,12 +3,12 @@ package dev.factd.core.shard;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
-import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -53,6 +53,5 @@ public interface ShardHost {
   /** A replica has gained or lost its leadership. */
   void announceLeadership();
 
-  /** Returns the most severe memory shortage of any node, or the default instance. */
-  MemoryShortage getMemoryShortage();
+  MemoryAdmission getMemoryAdmission();
 }

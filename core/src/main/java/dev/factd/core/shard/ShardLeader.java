@@ -10,12 +10,12 @@ import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.lookup.LeaderLookups;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.repair.RepairHost;
 import dev.factd.core.repair.ShardRepairs;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
-import dev.factd.core.wire.MemoryShortage;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
@@ -140,8 +140,8 @@ public final class ShardLeader implements LeaderLog.Listener {
     }
 
     @Override
-    public MemoryShortage getMemoryShortage() {
-      return replica.host.getMemoryShortage();
+    public MemoryAdmission getMemoryAdmission() {
+      return replica.host.getMemoryAdmission();
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.ReplicaStatuses;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
@@ -168,6 +169,20 @@ public final class ShardReplica implements StateMachine {
             .build();
   }
 
+  /** Returns the recent memory of the tables, and of the index if this replica leads. */
+  public MemorySize getMemorySize() {
+    ShardLeader current = leader;
+    long indexBytes = current == null ? 0 : current.repairs.getIndex().getMemoryBytes();
+    return store.getMemorySize().plus(MemorySize.ofOffHeap(indexBytes));
+  }
+
+  /** See {@link dev.factd.core.table.RecordTable#compact}. */
+  public void compact(int count) {
+    if (store.needsCompaction()) {
+      loop.execute(() -> store.compact(count));
+    }
+  }
+
   /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */
   public int getStaleCount() {
     ShardLeader current = leader;
@@ -279,9 +294,7 @@ public final class ShardReplica implements StateMachine {
             .setReplica(
                 ReplicaStatuses.describeReplica(getGroup(), current == null ? null : current.term))
             .setFactCount(store.getTable().getSize())
-            .setMemoryBytes(
-                store.getMemoryBytes()
-                    + (current == null ? 0 : current.repairs.getIndex().getMemoryBytes()))
+            .setMemoryBytes(getMemorySize().getTotalBytes())
             .setOutboxBytes(store.getOutbox().getByteCount())
             .setOutboxQuotaBytes(host.getConfig().outboxQuotaBytes())
             .setLastVersion(store.getOutbox().getLastVersion());
@@ -369,13 +382,20 @@ public final class ShardReplica implements StateMachine {
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
+  public Runnable readSnapshot(InputStream input, Executor releaser) throws IOException {
+    // An empty store has no current copy, so its lookups go to the leader meanwhile.
+    if (store.getTable().getSize() > 0) {
+      releaser.execute(
+          () -> replaceStore(new FactStore(host.getEvidence(), host.createNoticeLog(shard))));
+    }
     FactStore loaded =
         FactStore.readSnapshot(input, host.getEvidence(), host.createNoticeLog(shard));
-    return () -> {
-      onLeaderStop();
-      store.destroy();
-      store = loaded;
-    };
+    return () -> replaceStore(loaded);
+  }
+
+  private void replaceStore(FactStore next) {
+    onLeaderStop();
+    store.destroy();
+    store = next;
   }
 }

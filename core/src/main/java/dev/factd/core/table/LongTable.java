@@ -26,6 +26,11 @@ public final class LongTable {
   private static final int MAX_UNPARTITIONED_SIZE = 300_000;
   private static final double MAX_LOAD_FACTOR = 0.75;
   private static final double GROWTH_FACTOR = 1.5;
+  private static final int MAX_UNPARTITIONED_SLOT_COUNT = 600_000;
+  // Hashes that arrive in table order, as in a split or an import of a scan, fill one end of an
+  // array that is sized by their count. So a longer probe also grows it, down to the minimum load.
+  private static final int MAX_PROBE_LENGTH = 512;
+  private static final double MIN_LOAD_FACTOR = 1.0 / 64;
 
   // Only a removal moves entries within an array, so only a removal takes the write lock.
   private final StampedLock removalLock = new StampedLock();
@@ -109,7 +114,9 @@ public final class LongTable {
       }
       write(array, index, hash);
       size++;
-      if (++partitionSizes[partition] > getLength(array) / 2.0 * MAX_LOAD_FACTOR) {
+      double loadFactor = ++partitionSizes[partition] / (getLength(array) / 2.0);
+      int probeLength = getProbeLength(arrays, array, hash, index);
+      if (loadFactor > (probeLength > MAX_PROBE_LENGTH ? MIN_LOAD_FACTOR : MAX_LOAD_FACTOR)) {
         grow(partition);
       }
     }
@@ -184,10 +191,23 @@ public final class LongTable {
     return end % TAG_LIMIT;
   }
 
+  /** Returns the number of slots that a search for {@code hash} skips. */
+  int getProbeLength(long hash) {
+    MemorySegment[] arrays = partitions;
+    MemorySegment array = arrays[getPartition(arrays, hash)];
+    return getProbeLength(arrays, array, hash, findSlot(arrays, array, hash));
+  }
+
+  private static int getProbeLength(
+      MemorySegment[] arrays, MemorySegment array, long hash, int index) {
+    return Math.floorMod(index - getHome(arrays, array, hash), getLength(array)) / 2;
+  }
+
   private void grow(int partition) {
     MemorySegment full = partitions[partition];
     MemorySegment[] arrays;
-    if (partitions.length == 1 && size > MAX_UNPARTITIONED_SIZE) {
+    if (partitions.length == 1
+        && (size > MAX_UNPARTITIONED_SIZE || getLength(full) / 2 > MAX_UNPARTITIONED_SLOT_COUNT)) {
       int[] sizes = new int[PARTITION_COUNT];
       arrays = new MemorySegment[PARTITION_COUNT];
       // Keys can be chosen to fall in one partition, so each is sized for what it receives.

@@ -1,6 +1,7 @@
 package dev.factd.core.table;
 
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** Access to off-heap memory by address, which saves the cache miss on a segment object. */
 public final class NativeMemory {
@@ -15,7 +16,35 @@ public final class NativeMemory {
   @SuppressWarnings("unused") // Only the write matters.
   private static volatile long retainedValue;
 
+  /** The time between two releases. It keeps all memory reachable that is released later. */
+  @SuppressWarnings("unused") // Only the references matter.
+  private static final class Epoch {
+    @Nullable MemorySegment releasedMemory;
+    @Nullable Epoch next;
+  }
+
+  private static volatile Epoch epoch = new Epoch();
+
   private NativeMemory() {}
+
+  /**
+   * While the result is reachable, every address that the caller reads from a table after this call
+   * stays allocated.
+   */
+  static Object pinMemory() {
+    return epoch;
+  }
+
+  /**
+   * Lets the garbage collector free {@code memory}, from an automatic arena, after the readers that
+   * may have its addresses. No table may hold one any more.
+   */
+  static synchronized void releaseMemory(MemorySegment memory) {
+    Epoch next = new Epoch();
+    epoch.releasedMemory = memory;
+    epoch.next = next;
+    epoch = next;
+  }
 
   /**
    * Turns the load of {@code value} into a prefetch. The compiler removes a load that has no use,

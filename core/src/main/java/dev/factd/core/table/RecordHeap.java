@@ -10,6 +10,7 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores byte arrays off the Java heap, in pages of equal-sized cells. An empty page is reused for
- * any cell size. One thread writes. A concurrent read of a freed handle is memory-safe, but its
- * result is arbitrary.
+ * any cell size. One thread writes. A concurrent read of a freed handle is memory-safe after {@link
+ * NativeMemory#pinMemory}, but its result is arbitrary.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 final class RecordHeap {
@@ -33,15 +34,42 @@ final class RecordHeap {
   // stays on the Java heap: its handle is negative, and holds an index in largeArrays.
   private static final int LENGTH_SHIFT = 48;
 
+  // Up to one part in this many of the pages may be free before an evacuation starts, and one
+  // evacuation moves about as much.
+  private static final int SLACK_DIVISOR = 16;
+
+  /** Pages that are allocated and released together. */
+  private static final class Allocation {
+    final MemorySegment memory;
+    final Page[] pages;
+    long liveBytes;
+    // Its pages take no new records, and it is released with its last one.
+    boolean isEvacuating;
+
+    Allocation(int pageCount) {
+      memory = Arena.ofAuto().allocate((long) pageCount * PAGE_BYTES, 64);
+      pages = new Page[pageCount];
+      Arrays.setAll(pages, index -> new Page(this, memory.address() + (long) index * PAGE_BYTES));
+    }
+
+    double getUtilization() {
+      return (double) liveBytes / memory.byteSize();
+    }
+  }
+
   private static final class Page {
+    final Allocation allocation;
     final long address;
     int cellBytes;
+    // A cell's share of the page, which includes the remainder that fits no cell.
+    int cellShareBytes;
     int liveCount;
     int unusedOffset;
     // The offset of the first freed cell, which holds that of the next; -1 ends the list.
     int freeOffset;
 
-    Page(long address) {
+    Page(Allocation allocation, long address) {
+      this.allocation = allocation;
       this.address = address;
     }
 
@@ -55,9 +83,9 @@ final class RecordHeap {
     @Nullable Page currentPage;
   }
 
-  private final Arena arena = Arena.ofAuto();
-  // The pages of each allocation, by its address.
-  private final TreeMap<Long, Page[]> allocations = new TreeMap<>();
+  // Oldest first, so that no choice depends on addresses.
+  private final List<Allocation> allocations = new ArrayList<>();
+  private final TreeMap<Long, Allocation> allocationsByAddress = new TreeMap<>();
   private final List<Page> emptyPages = new ArrayList<>();
   private final SizeClass[] sizeClasses = new SizeClass[MAX_CELL_BYTES / 8 + 1];
   private final IntArrayList freeLargeIndexes = new IntArrayList();
@@ -66,13 +94,12 @@ final class RecordHeap {
   private int largeCount;
   private long largeBytes;
   private long liveCellBytes;
+  // The size classes that have a current page.
+  private int sizeClassCount;
+  private int evacuatingCount;
 
-  long getMemoryBytes() {
-    return (long) pageCount * PAGE_BYTES + largeBytes;
-  }
-
-  long getReusableBytes() {
-    return (long) pageCount * PAGE_BYTES - liveCellBytes;
+  MemorySize getMemorySize() {
+    return new MemorySize(largeBytes, (long) pageCount * PAGE_BYTES);
   }
 
   /** Copies a non-empty array, and returns its non-zero handle. */
@@ -89,7 +116,8 @@ final class RecordHeap {
       page.unusedOffset += page.cellBytes;
     }
     page.liveCount++;
-    liveCellBytes += page.cellBytes;
+    page.allocation.liveBytes += page.cellShareBytes;
+    liveCellBytes += page.cellShareBytes;
     return overwrite(page.address + cell, source, offset, length);
   }
 
@@ -101,7 +129,7 @@ final class RecordHeap {
   /** Reuses a cell, which saves a cache miss, and returns its new handle. */
   long overwrite(long handle, byte[] source, int offset, int length) {
     MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, getAddress(handle), length);
-    Reference.reachabilityFence(arena);
+    Reference.reachabilityFence(this);
     return (long) length << LENGTH_SHIFT | getAddress(handle);
   }
 
@@ -116,7 +144,7 @@ final class RecordHeap {
     }
     byte[] bytes = new byte[(int) (handle >>> LENGTH_SHIFT)];
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), bytes, 0, bytes.length);
-    Reference.reachabilityFence(arena);
+    Reference.reachabilityFence(this);
     return bytes;
   }
 
@@ -147,15 +175,19 @@ final class RecordHeap {
       return;
     }
     long address = getAddress(handle);
-    Page[] pages = Objects.requireNonNull(allocations.floorEntry(address)).getValue();
-    Page page = pages[(int) ((address - pages[0].address) / PAGE_BYTES)];
+    Allocation allocation = getAllocation(handle);
+    Page page = allocation.pages[(int) ((address - allocation.memory.address()) / PAGE_BYTES)];
     SizeClass sizeClass = sizeClasses[page.cellBytes / 8];
     boolean wasFull = page.isFull();
     ALL.set(ValueLayout.JAVA_INT, address, page.freeOffset);
-    Reference.reachabilityFence(arena);
     page.freeOffset = (int) (address - page.address);
     page.liveCount--;
-    liveCellBytes -= page.cellBytes;
+    allocation.liveBytes -= page.cellShareBytes;
+    liveCellBytes -= page.cellShareBytes;
+    if (allocation.isEvacuating) {
+      releaseIfEmpty(allocation);
+      return;
+    }
     if (page == sizeClass.currentPage) {
       return;
     }
@@ -164,6 +196,62 @@ final class RecordHeap {
       emptyPages.add(page);
     } else if (wasFull) {
       sizeClass.partialPages.add(page);
+    }
+  }
+
+  private Allocation getAllocation(long handle) {
+    return Objects.requireNonNull(allocationsByAddress.floorEntry(getAddress(handle))).getValue();
+  }
+
+  /** Whether an evacuation would release memory. Each size class needs one incomplete page. */
+  boolean isFragmented() {
+    long pageBytes = (long) pageCount * PAGE_BYTES;
+    return pageBytes - liveCellBytes
+        > pageBytes / SLACK_DIVISOR + (long) sizeClassCount * PAGE_BYTES;
+  }
+
+  boolean isEvacuating() {
+    return evacuatingCount > 0;
+  }
+
+  /** Whether the array must be stored again and freed, so that the evacuation can end. */
+  boolean needsRelocation(long handle) {
+    return handle > 0 && getAllocation(handle).isEvacuating;
+  }
+
+  /** Selects the emptiest allocations for release. */
+  void startEvacuation() {
+    List<Allocation> candidates = new ArrayList<>(allocations);
+    candidates.sort(Comparator.comparingDouble(Allocation::getUtilization));
+    long budgetBytes = (long) pageCount * PAGE_BYTES / SLACK_DIVISOR;
+    for (Allocation allocation : candidates) {
+      if (budgetBytes <= 0 || allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR) {
+        break;
+      }
+      budgetBytes -= allocation.liveBytes;
+      allocation.isEvacuating = true;
+      evacuatingCount++;
+      releaseIfEmpty(allocation);
+    }
+    emptyPages.removeIf(page -> page.allocation.isEvacuating);
+    for (SizeClass sizeClass : sizeClasses) {
+      if (sizeClass != null) {
+        sizeClass.partialPages.removeIf(page -> page.allocation.isEvacuating);
+        if (sizeClass.currentPage != null && sizeClass.currentPage.allocation.isEvacuating) {
+          sizeClass.currentPage = null;
+          sizeClassCount--;
+        }
+      }
+    }
+  }
+
+  private void releaseIfEmpty(Allocation allocation) {
+    if (allocation.liveBytes == 0) {
+      allocations.remove(allocation);
+      allocationsByAddress.remove(allocation.memory.address());
+      pageCount -= allocation.pages.length;
+      evacuatingCount--;
+      NativeMemory.releaseMemory(allocation.memory);
     }
   }
 
@@ -180,6 +268,7 @@ final class RecordHeap {
     SizeClass sizeClass = sizeClasses[cellBytes / 8];
     Page page = sizeClass.currentPage;
     if (page == null || page.isFull()) {
+      sizeClassCount += page == null ? 1 : 0;
       page =
           sizeClass.partialPages.isEmpty()
               ? takeEmptyPage(cellBytes)
@@ -191,15 +280,16 @@ final class RecordHeap {
 
   private Page takeEmptyPage(int cellBytes) {
     if (emptyPages.isEmpty()) {
-      Page[] pages = new Page[Math.clamp(pageCount / 8, 1, MAX_PAGES_PER_ALLOCATION)];
-      long address = arena.allocate((long) pages.length * PAGE_BYTES, 64).address();
-      Arrays.setAll(pages, index -> new Page(address + (long) index * PAGE_BYTES));
-      allocations.put(address, pages);
-      Collections.addAll(emptyPages, pages);
-      pageCount += pages.length;
+      Allocation allocation =
+          new Allocation(Math.clamp(pageCount / (2 * SLACK_DIVISOR), 1, MAX_PAGES_PER_ALLOCATION));
+      allocations.add(allocation);
+      allocationsByAddress.put(allocation.memory.address(), allocation);
+      Collections.addAll(emptyPages, allocation.pages);
+      pageCount += allocation.pages.length;
     }
     Page page = emptyPages.removeLast();
     page.cellBytes = cellBytes;
+    page.cellShareBytes = PAGE_BYTES / (PAGE_BYTES / cellBytes);
     page.unusedOffset = 0;
     page.freeOffset = -1;
     return page;

@@ -4,12 +4,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
-  /** A larger record is stored on the Java heap. */
-  public static final int MAX_OFF_HEAP_RECORD_BYTES = RecordHeap.MAX_CELL_BYTES;
-
-  private static final byte[] ABSENT = new byte[0];
 
   private final LongTable handles;
   private final RecordHeap heap = new RecordHeap();
@@ -32,6 +32,7 @@ public final class RecordTable {
   private final StampedLock freeLock = new StampedLock();
 
   private final List<Snapshot> openSnapshots = new CopyOnWriteArrayList<>();
+  private long compactionCursor;
 
   /** Receives the records of a snapshot. A record may repeat. */
   public interface RecordConsumer {
@@ -46,15 +47,35 @@ public final class RecordTable {
     return handles.getSize();
   }
 
-  public long getMemoryBytes() {
-    return handles.getMemoryBytes() + heap.getMemoryBytes();
+  /** Returns the allocated memory. Exact on the writer thread, otherwise recent. */
+  public MemorySize getMemorySize() {
+    return heap.getMemorySize().plus(MemorySize.ofOffHeap(handles.getMemoryBytes()));
+  }
+
+  /** Whether {@link #compact} has work. Exact on the writer thread, otherwise recent. */
+  public boolean needsCompaction() {
+    return heap.isEvacuating() || heap.isFragmented();
   }
 
   /**
-   * Returns the allocated bytes that hold no record. Exact on the writer thread, otherwise recent.
+   * Takes one step, over about {@code count} records, toward releasing the memory of those that
+   * were removed. Call it on the writer thread.
    */
-  public long getReusableBytes() {
-    return heap.getReusableBytes();
+  public void compact(int count) {
+    if (!heap.isEvacuating() && heap.isFragmented()) {
+      heap.startEvacuation();
+    }
+    if (heap.isEvacuating()) {
+      LongList page = new LongArrayList();
+      compactionCursor = collectPage(compactionCursor, count, page);
+      for (int index = 0; index < page.size(); index++) {
+        long handle = handles.get(page.getLong(index));
+        if (heap.needsRelocation(handle)) {
+          byte[] record = heap.load(handle);
+          free(handles.put(page.getLong(index), heap.store(record, 0, record.length)));
+        }
+      }
+    }
   }
 
   public boolean contains(long hash) {
@@ -87,8 +108,10 @@ public final class RecordTable {
     for (long hash : batch) {
       prefetchSlot(hash);
     }
+    Object pin = NativeMemory.pinMemory();
     Arrays.setAll(batch, index -> handles.get(batch[index]));
     RecordHeap.prefetch(batch, batch.length);
+    Reference.reachabilityFence(pin);
     Reference.reachabilityFence(this);
   }
 
@@ -97,16 +120,21 @@ public final class RecordTable {
     for (int index = 0; index < count; index++) {
       tables[index].prefetchSlot(hashes[index]);
     }
+    Object pin = NativeMemory.pinMemory();
     for (int index = 0; index < count; index++) {
       hashes[index] = tables[index].handles.get(hashes[index]);
     }
     RecordHeap.prefetch(hashes, count);
+    Reference.reachabilityFence(pin);
     Reference.reachabilityFence(tables);
   }
 
   private byte @Nullable [] load(long hash) {
+    Object pin = NativeMemory.pinMemory();
     long handle = handles.get(hash);
-    return handle == 0 ? null : heap.load(handle);
+    byte[] record = handle == 0 ? null : heap.load(handle);
+    Reference.reachabilityFence(pin);
+    return record;
   }
 
   public void put(long hash, byte[] record) {
@@ -160,9 +188,13 @@ public final class RecordTable {
       return;
     }
     for (Snapshot snapshot : openSnapshots) {
-      if (!snapshot.preserved.containsKey(hash)) {
+      if (hash >>> 32 >= snapshot.writtenCursor && !snapshot.changedHashes.contains(hash)) {
         byte[] record = load(hash);
-        snapshot.preserved.put(hash, record == null ? ABSENT : record);
+        if (record != null) {
+          snapshot.originals.add(Map.entry(hash, record));
+        }
+        // After the original, which the snapshot's thread then finds if it skips the record.
+        snapshot.changedHashes.add(hash);
       }
     }
   }
@@ -178,14 +210,22 @@ public final class RecordTable {
   public static void readRecords(DataInputStream input, RecordConsumer consumer)
       throws IOException {
     for (long hash = input.readLong(); hash != 0; hash = input.readLong()) {
-      consumer.acceptRecord(hash, input.readNBytes(input.readInt()));
+      int length = input.readInt();
+      byte[] record = input.readNBytes(length);
+      if (length == 0 || record.length < length) {
+        throw new EOFException("a record has " + record.length + " of " + length + " bytes");
+      }
+      consumer.acceptRecord(hash, record);
     }
   }
 
   /** The records at one moment. Another thread may write them while the table changes. */
   public final class Snapshot {
-    // The original record of each hash that has changed since the capture.
-    private final Map<Long, byte[]> preserved = new ConcurrentHashMap<>();
+    // The hashes that changed before they were written, and their unwritten original records.
+    private final Set<Long> changedHashes = ConcurrentHashMap.newKeySet();
+    private final Queue<Map.Entry<Long, byte[]>> originals = new ConcurrentLinkedQueue<>();
+    // The tags below it have been written.
+    private volatile long writtenCursor;
     private final int size = getSize();
 
     private Snapshot() {}
@@ -205,16 +245,15 @@ public final class RecordTable {
         for (int index = 0; index < page.size(); index++) {
           long hash = page.getLong(index);
           byte[] record = get(hash);
-          if (record != null && !preserved.containsKey(hash)) {
+          if (record != null && !changedHashes.contains(hash)) {
             writeRecord(output, hash, record);
           }
         }
-      } while (cursor != 0);
-      for (Map.Entry<Long, byte[]> original : preserved.entrySet()) {
-        if (original.getValue().length > 0) {
+        writtenCursor = cursor == 0 ? LongTable.TAG_LIMIT : cursor;
+        for (Map.Entry<Long, byte[]> original; (original = originals.poll()) != null; ) {
           writeRecord(output, original.getKey(), original.getValue());
         }
-      }
+      } while (cursor != 0);
       output.writeLong(0);
     }
 

@@ -9,10 +9,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -41,6 +46,7 @@ class RecordTableTest {
         model.put(hash, createRecord(random));
         table.put(hash, model.get(hash));
       }
+      table.compact(8);
     }
   }
 
@@ -106,6 +112,41 @@ class RecordTableTest {
     assertThat(readSnapshot(laterSnapshot)).containsExactlyInAnyOrderEntriesOf(laterExpected);
   }
 
+  @Test
+  void snapshotKeepsNoOriginalRecordThatItHasWritten() throws IOException {
+    RecordTable table = new RecordTable(0);
+    List<WeakReference<byte[]>> originals = new ArrayList<>();
+    for (int index = 0; index < 600; index++) {
+      table.put(getHash(index), Arrays.copyOf(Ints.toByteArray(index), 10_000));
+      originals.add(new WeakReference<>(table.get(getHash(index))));
+    }
+    RecordTable.Snapshot snapshot = table.captureSnapshot();
+    ByteArrayOutputStream bytes =
+        new ByteArrayOutputStream() {
+          private int changedCount;
+
+          // Each record that is written is followed by the change of another.
+          @Override
+          public synchronized void write(byte[] source, int offset, int length) {
+            super.write(source, offset, length);
+            if (length > Long.BYTES && changedCount < 600) {
+              table.put(getHash(changedCount++), new byte[1]);
+            }
+          }
+        };
+
+    snapshot.writeTo(new DataOutputStream(bytes));
+    System.gc();
+
+    assertThat(originals).allMatch(original -> original.refersTo(null));
+    Set<Integer> indexes = new HashSet<>();
+    RecordTable.readRecords(
+        new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
+        (_, record) -> indexes.add(Ints.fromByteArray(record)));
+    assertThat(indexes).hasSize(600);
+    snapshot.close();
+  }
+
   private static Map<Long, byte[]> readSnapshot(RecordTable.Snapshot snapshot) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     snapshot.writeTo(new DataOutputStream(bytes));
@@ -150,7 +191,43 @@ class RecordTableTest {
       }
     }
 
-    assertThat(table.getMemoryBytes()).isLessThan(20_000L * 400 * 3 / 2);
+    assertThat(table.getMemorySize().getTotalBytes()).isLessThan(20_000L * 400 * 3 / 2);
+  }
+
+  @Test
+  void compactionReleasesTheMemoryOfRemovedRecordsWhileAReaderRuns() {
+    int count = 40_000;
+    RecordTable table = new RecordTable(count);
+    long slotBytes = table.getMemorySize().offHeapBytes();
+    IntStream.range(0, count).forEach(index -> table.put(getHash(index), createRecord(index)));
+    long fullBytes = table.getMemorySize().offHeapBytes() - slotBytes;
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; !isDone.get(); index = (index + 4) % count) {
+                assertThat(table.get(getHash(index))).isEqualTo(createRecord(index));
+              }
+            });
+
+    IntStream.range(0, count)
+        .filter(index -> index % 4 != 0)
+        .forEach(index -> table.remove(getHash(index)));
+    for (int step = 0; step < 1_000 && table.needsCompaction(); step++) {
+      table.compact(1_000);
+    }
+    isDone.set(true);
+
+    reader.join();
+    assertThat(table.needsCompaction()).isFalse();
+    assertThat(table.getMemorySize().offHeapBytes() - slotBytes).isLessThan(fullBytes * 3 / 10);
+    for (int index = 0; index < count; index += 4) {
+      assertThat(table.get(getHash(index))).isEqualTo(createRecord(index));
+    }
+  }
+
+  private static byte[] createRecord(int index) {
+    return Arrays.copyOf(Ints.toByteArray(index), 100 + index % 7 * 500);
   }
 
   @Test

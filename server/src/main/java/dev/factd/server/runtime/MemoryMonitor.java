@@ -1,8 +1,8 @@
 package dev.factd.server.runtime;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import dev.factd.core.api.MemoryUsage;
-import dev.factd.core.api.MemoryUsage.Kind;
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.MemoryLimit;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -18,6 +18,12 @@ final class MemoryMonitor {
   private static final double COLLECTION_UTILIZATION = 0.7;
 
   private static final long COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long MIN_COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long MIN_GARBAGE_BYTES = 4L << 20;
+
+  /** Thread stacks, and the collector's and malloc's own memory, which no memory pool reports. */
+  private static final long MAX_UNREPORTED_BYTES = 128L << 20;
 
   private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans();
   // It includes the automatic arenas of the tables.
@@ -27,45 +33,90 @@ final class MemoryMonitor {
           .findFirst()
           .orElseThrow();
   private final long heapLimitBytes = Runtime.getRuntime().maxMemory();
-  private final long directLimitBytes = readOption("MaxDirectMemorySize");
-  private final long totalLimitBytes = HeapTarget.getTotalMemoryBytes();
-  // Garbage fills the heap up to its soft limit. An operator's higher limit counts only as it is
-  // used.
-  private final long minHeapBytes =
+  private final long directLimitBytes;
+  private final long totalBytes = HeapTarget.getTotalMemoryBytes();
+  // An operator's higher soft limit counts only as it is used.
+  private final long softHeapLimitBytes =
       Math.min(readOption("SoftMaxHeapSize"), HeapTarget.getDefaultBytes());
   private long collectionNanos = System.nanoTime();
+  // The heap as of the last collection, and the part of it that was not in tables.
+  private long collectedHeapBytes;
+  private long otherHeapBytes;
+  // The lowest amount of direct memory outside the tables since the last requested collection.
+  private long minOtherDirectBytes;
 
-  List<MemoryUsage> measureUsages() {
-    long heapBytes = 0;
+  MemoryMonitor() {
+    this(readOption("MaxDirectMemorySize"));
+  }
+
+  /** As for the JVM, a {@code directLimitBytes} of 0 stands for the maximum heap. */
+  MemoryMonitor(long directLimitBytes) {
+    this.directLimitBytes = directLimitBytes == 0 ? heapLimitBytes : directLimitBytes;
+  }
+
+  /** {@code tableSize} is the memory of the tables that are in use. */
+  List<MemoryLimit> measureMemory(MemorySize tableSize) {
+    long poolHeapBytes = 0;
     long runtimeBytes = 0;
     for (MemoryPoolMXBean pool : pools) {
       if (pool.getType() == MemoryType.HEAP) {
-        heapBytes += pool.getCollectionUsage().getUsed();
+        poolHeapBytes += pool.getCollectionUsage().getUsed();
       } else {
         runtimeBytes += pool.getUsage().getCommitted();
       }
     }
+    if (poolHeapBytes != collectedHeapBytes) {
+      collectedHeapBytes = poolHeapBytes;
+      otherHeapBytes = Math.max(0, poolHeapBytes - tableSize.heapBytes());
+    }
+    long heapBytes = otherHeapBytes + tableSize.heapBytes();
     long directBytes = directPool.getMemoryUsed();
-    List<MemoryUsage> usages =
-        List.of(
-            new MemoryUsage(Kind.HEAP, "its maximum heap", heapBytes, heapLimitBytes),
-            new MemoryUsage(
-                Kind.OFF_HEAP,
-                "MaxDirectMemorySize",
-                directBytes,
-                directLimitBytes == 0 ? heapLimitBytes : directLimitBytes),
-            new MemoryUsage(
-                Kind.TOTAL,
-                "the memory of its machine or container",
-                Math.max(heapBytes, minHeapBytes) + runtimeBytes + directBytes,
-                totalLimitBytes));
-    if (System.nanoTime() - collectionNanos > COLLECTION_INTERVAL_NANOS
-        && usages.stream()
-            .anyMatch(usage -> usage.computeUtilization(0, 0) > COLLECTION_UTILIZATION)) {
+    long offHeapLimitBytes =
+        computeOffHeapLimitBytes(
+            totalBytes - runtimeBytes, heapBytes, softHeapLimitBytes, heapLimitBytes);
+    long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
+    requestCollection(
+        Math.max((double) heapBytes / heapLimitBytes, (double) directBytes / lowerLimitBytes),
+        directBytes - tableSize.offHeapBytes(),
+        lowerLimitBytes);
+    return List.of(
+        createLimit(MemoryLimit.Kind.KIND_HEAP, heapBytes, heapLimitBytes),
+        createLimit(MemoryLimit.Kind.KIND_DIRECT, directBytes, directLimitBytes),
+        createLimit(MemoryLimit.Kind.KIND_TOTAL, directBytes, offHeapLimitBytes));
+  }
+
+  /** Garbage can fill twice the heap's soft limit, and the collector keeps that memory. */
+  static long computeOffHeapLimitBytes(
+      long totalBytes, long liveHeapBytes, long softHeapLimitBytes, long maxHeapBytes) {
+    long heapBytes = Math.max(liveHeapBytes, Math.min(2 * softHeapLimitBytes, maxHeapBytes));
+    return Math.max(0, totalBytes - heapBytes - Math.min(MAX_UNREPORTED_BYTES, totalBytes / 7));
+  }
+
+  /**
+   * Only a collection frees a table or page that has been replaced, since other threads may still
+   * read it. The collector itself is unaware of that memory.
+   */
+  private void requestCollection(
+      double utilization, long otherDirectBytes, long offHeapLimitBytes) {
+    minOtherDirectBytes = Math.min(minOtherDirectBytes, otherDirectBytes);
+    long elapsedNanos = System.nanoTime() - collectionNanos;
+    boolean hasOffHeapGarbage =
+        otherDirectBytes - minOtherDirectBytes
+            > Math.max(MIN_GARBAGE_BYTES, offHeapLimitBytes / 64);
+    if ((hasOffHeapGarbage && elapsedNanos > MIN_COLLECTION_INTERVAL_NANOS)
+        || (utilization > COLLECTION_UTILIZATION && elapsedNanos > COLLECTION_INTERVAL_NANOS)) {
       collectionNanos = System.nanoTime();
+      minOtherDirectBytes = otherDirectBytes;
       Thread.ofPlatform().daemon().name("request-gc").start(System::gc);
     }
-    return usages;
+  }
+
+  private static MemoryLimit createLimit(MemoryLimit.Kind kind, long usedBytes, long limitBytes) {
+    return MemoryLimit.newBuilder()
+        .setKind(kind)
+        .setUsedBytes(usedBytes)
+        .setLimitBytes(limitBytes)
+        .build();
   }
 
   private static long readOption(String name) {

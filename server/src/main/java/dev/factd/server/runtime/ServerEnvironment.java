@@ -6,12 +6,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
@@ -175,7 +176,7 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
-  public List<MemoryUsage> getMemoryUsages() {
-    return memoryMonitor.measureUsages();
+  public List<MemoryLimit> measureMemory(MemorySize tableSize) {
+    return memoryMonitor.measureMemory(tableSize);
   }
 }

@@ -3,12 +3,13 @@ package dev.factd.simulation.cluster;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.MemoryUsage;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.node.Node;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Limits;
 import dev.factd.simulation.consensus.Replica;
@@ -21,6 +22,7 @@ import dev.factd.simulation.runtime.SimulatedProcess;
 import dev.factd.simulation.runtime.TimingModel;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedProcess.Loop nodeLoop;
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
-  private List<MemoryUsage> memoryUsages = List.of();
+  private Function<MemorySize, List<MemoryLimit>> memoryModel = _ -> List.of();
   private final ConsensusFactory consensusFactory;
   private final Node node;
   private final NodeApi recordingApi;
@@ -234,12 +236,13 @@ public final class SimulatedNode implements Environment, NodeProbe {
     return rootReplica != null && rootReplica.hasCaughtUp();
   }
 
-  public void setMemoryUsages(List<MemoryUsage> usages) {
-    memoryUsages = usages;
+  /** {@code model} returns the node's limits for the size of its tables. */
+  public void setMemoryModel(Function<MemorySize, List<MemoryLimit>> model) {
+    memoryModel = model;
   }
 
   @Override
-  public List<MemoryUsage> getMemoryUsages() {
-    return memoryUsages;
+  public List<MemoryLimit> measureMemory(MemorySize tableSize) {
+    return memoryModel.apply(tableSize);
   }
 }

@@ -66,12 +66,18 @@ final class Applier {
     position = snapshot.position();
     if (position.index() > 0) {
       try {
-        queueCall(stateMachine.readSnapshot(snapshot.state().newInput()));
+        queueCall(stateMachine.readSnapshot(snapshot.state().newInput(), this::queueRelease));
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
     }
     reportMembers(snapshot.membership().getEffectiveMembers());
+  }
+
+  /** The replica then has no state for as long as a snapshot may take to load. */
+  private void queueRelease(Runnable release) {
+    queueCall(release);
+    calls.delayTasks(scheduler.drawLogUniform(10 * MILLISECOND, 300 * MILLISECOND));
   }
 
   void applyNextEntry() {

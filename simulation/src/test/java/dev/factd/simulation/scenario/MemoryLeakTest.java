@@ -71,6 +71,25 @@ class MemoryLeakTest {
     }
   }
 
+  @Test
+  void factsThatFailAlikeShareTheirMessage() {
+    try (TestCluster context = new TestCluster(4)) {
+      context.putEvidence("rate", 7);
+      Program program =
+          new Program(TestCluster.FUNCTION, List.of(new Program.FailIf(RATE, 7)), 10, 0);
+      context.defineFact("quote/1", program);
+      context.defineFact("quote/2", program);
+      context.startWorker();
+      context.waitForStatus("quote/1", FACT_STATUS_FAILED);
+      context.waitForStatus("quote/2", FACT_STATUS_FAILED);
+
+      // The simulation passes the leader's strings on without encoding them.
+      assertThat(context.explainFact("quote/1").getFailureMessage())
+          .isNotEmpty()
+          .isSameAs(context.explainFact("quote/2").getFailureMessage());
+    }
+  }
+
   /** Returns the last key of each chain. A fact reads its predecessor and 41 evidence keys. */
   private static List<String> defineChains(TestCluster context) {
     context.defineFact("opening", RATE);
@@ -101,14 +120,7 @@ class MemoryLeakTest {
     long leaderBytes = sumMemoryBytes(context, true);
 
     IntStream.range(2, 20).forEach(writer);
-    System.out.println(
-        +followerBytes
-            + " "
-            + sumMemoryBytes(context, false)
-            + " "
-            + leaderBytes
-            + " "
-            + sumMemoryBytes(context, true));
+
     // Longer versions move records to other cell sizes, each of which takes a page.
     assertThat(sumMemoryBytes(context, false))
         .as("followers")

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.factd.core.api.MemoryUsage;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
@@ -41,12 +41,12 @@ class MemoryLimitsTest {
   @SeededTest
   void factsWithoutACommitCountWithTheirFutureSize(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      setUsedPercent(context, 72);
+      setUsedPercent(context, 50);
       DefineRequest request =
           context.createDefineRequest(
               IntStream.range(0, 3_000).mapToObj(index -> "quote/" + index).toList());
       context.callWithRetries(api -> api.define(request));
-      context.runFor(500);
+      setUsedPercent(context, 72);
 
       assertThat(context.getStatus(1).getMemoryShortage()).contains("75%");
       context.startWorker();
@@ -81,13 +81,16 @@ class MemoryLimitsTest {
     context
         .cluster
         .getNode(1)
-        .setMemoryUsages(
-            List.of(
-                new MemoryUsage(
-                    MemoryUsage.Kind.TOTAL,
-                    "its container",
-                    LIMIT_BYTES * percent / 100,
-                    LIMIT_BYTES)));
+        .setMemoryModel(_ -> createLimit(LIMIT_BYTES * percent / 100, LIMIT_BYTES));
     context.runFor(500);
+  }
+
+  static List<MemoryLimit> createLimit(long usedBytes, long limitBytes) {
+    return List.of(
+        MemoryLimit.newBuilder()
+            .setKind(MemoryLimit.Kind.KIND_TOTAL)
+            .setUsedBytes(usedBytes)
+            .setLimitBytes(limitBytes)
+            .build());
   }
 }

@@ -61,7 +61,10 @@ public final class InputResolver {
     readBatch.prefetch();
   }
 
-  /** Returns null for a fact of which this node has no current copy. */
+  /**
+   * Returns null for a fact of which this node has no current copy. Throws UNAVAILABLE for evidence
+   * while the node loads a snapshot of it.
+   */
   public @Nullable ResolvedInput resolveInput(InputRef input) {
     if (!input.isFact()) {
       return readEvidence(input);

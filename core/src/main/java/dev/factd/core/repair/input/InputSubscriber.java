@@ -7,6 +7,7 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputRequest;
+import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.ShardMessageKind;
@@ -43,6 +44,7 @@ public final class InputSubscriber {
   private final ShardRouter router;
   private final InputResolver resolver;
   private final ShardChannels channels;
+  private final FailureMessages failureMessages = new FailureMessages();
   private final Int2ObjectMap<Source> sources = new Int2ObjectOpenHashMap<>();
   // The end of a wait is sent at the next tick. It would otherwise follow the start of that wait
   // around a dependency cycle for ever.
@@ -81,6 +83,7 @@ public final class InputSubscriber {
     input.awaitedUserCount += awaitedUserDelta;
     if (input.userCount == 0) {
       getSource(input.shard).inputs.remove(input.ref);
+      input.failure = failureMessages.replaceMessage(input.failure, null);
     }
     if (input.userCount == 0 || (input.awaitedUserCount > 0 && !input.isAwaited)) {
       sendRequest(input);
@@ -141,7 +144,12 @@ public final class InputSubscriber {
   private void applyUpdate(
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
     input.status = update.getStatus();
-    input.failure = update.getFailureMessage();
+    input.failure =
+        failureMessages.replaceMessage(
+            input.failure,
+            update.getStatus() == InputStatus.INPUT_STATUS_FAILED
+                ? update.getFailureMessage()
+                : null);
     input.lacksInput = update.getLacksInput();
     input.readKeyHashes = update.getReadKeyHashesList();
     input.areReadKeysTruncated = update.getAreReadKeysTruncated();

@@ -19,7 +19,7 @@ public final class RequestedInput {
   Set<Runnable> listeners = new LinkedHashSet<>(2);
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
-  String failure = "";
+  @Nullable String failure;
   boolean lacksInput;
   List<Long> readKeyHashes = List.of();
   boolean areReadKeysTruncated;
@@ -53,7 +53,7 @@ public final class RequestedInput {
   }
 
   public @Nullable String getFailure() {
-    return status == InputStatus.INPUT_STATUS_FAILED ? failure : null;
+    return failure;
   }
 
   /** Returns the keys that the last settled run of a FAILED or blocked input read. */

@@ -1,0 +1,99 @@
+package dev.factd.core.memory;
+
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.MemoryLimit;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests and results of one node by the bytes that they add. A replica must apply
+ * whatever is logged, so a step is admitted only if it fits on every node, together with the steps
+ * that no report reflects yet. Thread-safe.
+ */
+public final class MemoryAdmission {
+  /** A definition reserves this for its first commit, and for the leader's index. */
+  public static final int RESERVED_COMMIT_BYTES = 192;
+
+  // Covers the application on a follower, its next heartbeat, and the gossip of that heartbeat.
+  private static final int UNREPORTED_UPDATE_COUNT = 5;
+
+  /** {@code isTemporary} if the step fits unless the unreported steps have used the memory. */
+  public record Refusal(String reason, boolean isTemporary) {}
+
+  private record Headroom(long byteCount, int nodeId, MemoryLimit limit) {}
+
+  // The node that has the least headroom, for each level and kind of limit.
+  private final Map<MemoryLevel, Map<MemoryLimit.Kind, Headroom>> headrooms =
+      new EnumMap<>(MemoryLevel.class);
+  // The steps that have ended in each of the last intervals between updates.
+  private final ArrayDeque<MemorySize> endedSizes = new ArrayDeque<>();
+  private MemorySize endedSize = MemorySize.ZERO;
+  private MemorySize unreportedSize = MemorySize.ZERO;
+  private int nodeCount;
+
+  /** Call once in each heartbeat interval. */
+  public synchronized void update(MemoryReports reports) {
+    nodeCount = reports.getNodeCount();
+    headrooms.clear();
+    reports.forEachLimit(
+        (nodeId, limit) -> {
+          for (MemoryLevel level : MemoryLevel.values()) {
+            headrooms
+                .computeIfAbsent(level, _ -> new EnumMap<>(MemoryLimit.Kind.class))
+                .merge(
+                    limit.getKind(),
+                    new Headroom(level.getHeadroomBytes(limit), nodeId, limit),
+                    (first, second) -> first.byteCount() <= second.byteCount() ? first : second);
+          }
+        });
+    endedSizes.add(endedSize);
+    endedSize = MemorySize.ZERO;
+    if (endedSizes.size() > UNREPORTED_UPDATE_COUNT) {
+      unreportedSize = unreportedSize.minus(endedSizes.remove());
+    }
+  }
+
+  /** Whether any node refuses new data. */
+  public synchronized boolean hasShortage() {
+    return headrooms.getOrDefault(MemoryLevel.NEW_DATA, Map.of()).values().stream()
+        .anyMatch(headroom -> headroom.byteCount() == 0);
+  }
+
+  /** Returns null if the step is admitted. The caller must then call {@link #endStep}. */
+  public synchronized @Nullable Refusal tryReserve(MemorySize size, MemoryLevel level) {
+    Refusal refusal = null;
+    for (Headroom headroom : headrooms.getOrDefault(level, Map.of()).values()) {
+      MemoryLimit.Kind kind = headroom.limit().getKind();
+      long byteCount = MemoryLevel.selectBytes(size, kind);
+      if (byteCount == 0 && level != MemoryLevel.NEW_DATA) {
+        continue;
+      }
+      // Every other node may have admitted as much as this one.
+      long unreportedBytes = nodeCount * MemoryLevel.selectBytes(unreportedSize, kind);
+      if (headroom.byteCount() == 0 || byteCount > headroom.byteCount()) {
+        return refuse(headroom, level, false);
+      } else if (byteCount > 0 && byteCount + unreportedBytes > headroom.byteCount()) {
+        refusal = refuse(headroom, level, true);
+      }
+    }
+    if (refusal == null) {
+      unreportedSize = unreportedSize.plus(size);
+    }
+    return refusal;
+  }
+
+  /** The admitted step has applied on this node, or has failed. */
+  public synchronized void endStep(MemorySize size) {
+    endedSize = endedSize.plus(size);
+  }
+
+  private static Refusal refuse(Headroom headroom, MemoryLevel level, boolean isTemporary) {
+    String verb = headroom.byteCount() == 0 ? "needs" : isTemporary ? "may need" : "would need";
+    return new Refusal(
+        "node %s is short of memory: it %s %s"
+            .formatted(headroom.nodeId(), verb, level.describeExcess(headroom.limit())),
+        isTemporary);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.factd.core.memory;
+
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.MemoryLimit;
+import java.util.Locale;
+
+/** The share of a memory limit up to which a kind of step is admitted, lowest first. */
+public enum MemoryLevel {
+  /** New facts and keys, much longer evidence values, and moves that only balance the nodes. */
+  NEW_DATA(75),
+  /** The rebuild of a replica, and a split. */
+  REPLICA(85),
+  /** Longer values and results. */
+  GROWTH(90),
+  /** Values and results that are longer by at most {@link #MAX_VARIATION_BYTES}. */
+  VARIATION(93);
+
+  public static final int MAX_VARIATION_BYTES = 64;
+
+  // A step may end this far above its level. A node therefore reaches the level, and reports it.
+  private static final int OVERSHOOT_PERCENT = 1;
+
+  private final int percent;
+
+  MemoryLevel(int percent) {
+    this.percent = percent;
+  }
+
+  /** Returns the level of a value or result that grows by {@code addedBytes}. */
+  public static MemoryLevel ofGrowth(long addedBytes) {
+    return addedBytes <= MAX_VARIATION_BYTES ? VARIATION : GROWTH;
+  }
+
+  /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
+  long getHeadroomBytes(MemoryLimit limit) {
+    // Values may use the memory that is expected, which is partly meant for them.
+    long usedBytes = limit.getUsedBytes() + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
+    return usedBytes >= limit.getLimitBytes() * percent / 100
+        ? 0
+        : limit.getLimitBytes() * (percent + OVERSHOOT_PERCENT) / 100 - usedBytes;
+  }
+
+  /** Returns a phrase such as "over 75% of its maximum heap (512 MiB)". */
+  String describeExcess(MemoryLimit limit) {
+    String name =
+        switch (limit.getKind()) {
+          case KIND_HEAP -> "its maximum heap";
+          case KIND_DIRECT -> "MaxDirectMemorySize";
+          case KIND_TOTAL, UNRECOGNIZED -> "the off-heap memory of its machine or container";
+        };
+    return String.format(
+        Locale.ROOT, "over %d%% of %s (%d MiB)", percent, name, limit.getLimitBytes() >> 20);
+  }
+
+  /** Returns the part of {@code size} that counts toward a limit of this {@code kind}. */
+  public static long selectBytes(MemorySize size, MemoryLimit.Kind kind) {
+    return switch (kind) {
+      case KIND_HEAP -> size.heapBytes();
+      case KIND_DIRECT -> size.offHeapBytes();
+      case KIND_TOTAL, UNRECOGNIZED -> size.getTotalBytes();
+    };
+  }
+}

@@ -1,0 +1,101 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Environment;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
+import dev.factd.core.memory.MemoryReports;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.NodeHealth;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.core.wire.MemoryReport;
+import dev.factd.protocol.ShardMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Measures this node's memory for its heartbeats, compacts its tables, and keeps its admission
+ * current. Runs on the node loop.
+ */
+final class MemoryReporter {
+  // The records of one table that one heartbeat interval may visit.
+  private static final int COMPACTION_STEP_SIZE = 16_384;
+
+  final MemoryReports reports = new MemoryReports();
+  final MemoryAdmission admission = new MemoryAdmission();
+  private final Member member;
+  private final Environment environment;
+  private final FailureDetector failureDetector;
+
+  MemoryReporter(Member member, Environment environment, FailureDetector failureDetector) {
+    this.member = member;
+    this.environment = environment;
+    this.failureDetector = failureDetector;
+  }
+
+  /** Call once in each heartbeat interval. */
+  void tick() {
+    member.getEvidence().compact(COMPACTION_STEP_SIZE);
+    member.shards.getReplicas().forEach(replica -> replica.compact(COMPACTION_STEP_SIZE));
+    Set<Integer> nodeIds = Set.copyOf(Layouts.listNodeIds(member.getLayout()));
+    reports.retainNodes(
+        id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
+    admission.update(reports);
+  }
+
+  MemoryReport createReport() {
+    MemorySize tableSize = member.getEvidence().getMemorySize();
+    for (ShardReplica replica : member.shards.getReplicas()) {
+      tableSize = tableSize.plus(replica.getMemorySize());
+    }
+    List<MemoryLimit> limits = environment.measureMemory(tableSize);
+    MemoryReport.Builder report = MemoryReport.newBuilder();
+    if (limits.isEmpty()) {
+      return report.build();
+    }
+    ClusterLayout layout = member.getLayout();
+    MemorySize expectedSize = MemorySize.ZERO;
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      ShardReplica replica = member.shards.getReplica(shard);
+      FactStore store = member.getLocalStore(shard);
+      MemorySize shardSize = reports.getShardSize(shard);
+      if (replica != null && store != null) {
+        expectedSize = expectedSize.plus(MemoryForecast.estimateFirstCommits(store));
+        if (replica.getLeadership() != null && shard < member.getShardCount()) {
+          addShardSizes(report, shard, store);
+        }
+      } else if (replica != null
+          && shardSize != null
+          && !layout.getShards(shard).getReplicasList().contains(member.getConfig().nodeId())) {
+        expectedSize = expectedSize.plus(shardSize.minus(replica.getMemorySize()).getIncrease());
+      }
+    }
+    for (MemoryLimit limit : limits) {
+      report.addLimits(
+          limit.toBuilder()
+              .setExpectedBytes(MemoryLevel.selectBytes(expectedSize, limit.getKind())));
+    }
+    return report.build();
+  }
+
+  private void addShardSizes(MemoryReport.Builder report, int shard, FactStore store) {
+    addShardSize(report, shard, MemoryForecast.estimateReplica(store));
+    ShardMap map = member.getShardMap();
+    int child = map.shardCount();
+    if (child < ShardMap.MAX_SHARD_COUNT && map.getParent(child) == shard) {
+      addShardSize(
+          report, child, MemoryForecast.estimateChild(store, map.withShardCount(child + 1)));
+    }
+  }
+
+  private static void addShardSize(MemoryReport.Builder report, int shard, MemorySize size) {
+    report
+        .addShardSizesBuilder()
+        .setShard(shard)
+        .setHeapBytes(size.heapBytes())
+        .setOffHeapBytes(size.offHeapBytes());
+  }
+}

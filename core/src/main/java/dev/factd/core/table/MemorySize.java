@@ -1,0 +1,36 @@
+package dev.factd.core.table;
+
+/** An amount of memory, or a difference of two. */
+public record MemorySize(long heapBytes, long offHeapBytes) {
+  public static final MemorySize ZERO = new MemorySize(0, 0);
+
+  /** Returns what a record of {@code length} bytes takes in a {@link RecordTable}, without slot. */
+  public static MemorySize ofRecord(long length) {
+    return length > RecordHeap.MAX_CELL_BYTES ? new MemorySize(length, 0) : ofOffHeap(length);
+  }
+
+  public static MemorySize ofOffHeap(long offHeapBytes) {
+    return new MemorySize(0, offHeapBytes);
+  }
+
+  public long getTotalBytes() {
+    return heapBytes + offHeapBytes;
+  }
+
+  public MemorySize plus(MemorySize other) {
+    return new MemorySize(heapBytes + other.heapBytes, offHeapBytes + other.offHeapBytes);
+  }
+
+  public MemorySize minus(MemorySize other) {
+    return new MemorySize(heapBytes - other.heapBytes, offHeapBytes - other.offHeapBytes);
+  }
+
+  public MemorySize multipliedBy(double factor) {
+    return new MemorySize((long) (heapBytes * factor), (long) (offHeapBytes * factor));
+  }
+
+  /** Returns this difference with 0 for each negative part. */
+  public MemorySize getIncrease() {
+    return new MemorySize(Math.max(0, heapBytes), Math.max(0, offHeapBytes));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.factd.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.MemoryLimit;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MemoryMonitorTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1024,  50,   256,  512,   384",
+    "1024,  50,   256,  300,   596",
+    "32768, 50,   1024, 16384, 30592",
+    "32768, 8192, 3072, 16384, 24448",
+    "420,   50,   128,  256,   104",
+    "256,   50,   128,  256,   0"
+  })
+  void offHeapLimitExcludesAHeapFullOfGarbage(
+      long totalMib, long liveHeapMib, long softLimitMib, long maxHeapMib, long expectedMib) {
+    long limitBytes =
+        MemoryMonitor.computeOffHeapLimitBytes(
+            totalMib << 20, liveHeapMib << 20, softLimitMib << 20, maxHeapMib << 20);
+
+    assertThat(limitBytes >> 20).isEqualTo(expectedMib);
+  }
+
+  @Test
+  void replacedTableIsFreedWithoutPressureOnTheHeap() {
+    MemoryMonitor monitor = new MemoryMonitor(2L << 30);
+
+    WeakReference<MemorySegment> table = new WeakReference<>(Arena.ofAuto().allocate(64 << 20));
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .pollInSameThread()
+        .until(() -> !monitor.measureMemory(MemorySize.ZERO).isEmpty() && table.refersTo(null));
+  }
+
+  @Test
+  void largeRecordsCountBeforeTheNextCollection() {
+    MemoryMonitor monitor = new MemoryMonitor();
+    var _ = monitor.measureMemory(MemorySize.ZERO);
+    long recordBytes = Runtime.getRuntime().maxMemory() / 2;
+
+    MemoryLimit heap = monitor.measureMemory(new MemorySize(recordBytes, 0)).getFirst();
+
+    assertThat(heap.getKind()).isEqualTo(MemoryLimit.Kind.KIND_HEAP);
+    assertThat(heap.getUsedBytes()).isGreaterThanOrEqualTo(recordBytes);
+  }
+}

@@ -1,0 +1,244 @@
+package dev.factd.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.ChangeMembershipRequest;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.cluster.ClusterSettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each node has a memory limit that its tables count against, and none may exceed it. */
+class MemoryAdmissionTest {
+  private final Map<Integer, Long> usedBytesByNode = new HashMap<>();
+  private long limitBytes = Integer.MAX_VALUE;
+  private double peakUtilization;
+
+  @Test
+  void valuesThatGrowInSmallStepsAreRefusedAndDeletesEndTheShortage() {
+    try (TestCluster context = new TestCluster(1)) {
+      limitMemory(context, 3, 12_000_000);
+
+      assertThatThrownBy(
+              () -> {
+                for (int valueBytes = 3_000; valueBytes < 8_000; valueBytes += valueBytes / 10) {
+                  for (int firstIndex = 0; firstIndex < 2_000; firstIndex += 20) {
+                    context.waitFor(startPuts(context, 0, firstIndex, 20, valueBytes));
+                    context.runFor(50);
+                  }
+                }
+              })
+          .hasMessageContaining("short of memory");
+      assertThat(peakUtilization).isBetween(0.85, 0.95);
+
+      WriteRequest.Builder deletes = WriteRequest.newBuilder();
+      for (int index = 0; index < 2_000; index += 2) {
+        deletes.addChangesBuilder().setDeleteEvidence("list/" + index);
+      }
+      context.waitFor(context.getApi(0).write(context.writer.assignWriteId(deletes)));
+      context.runFor(3_000);
+
+      assertThat(usedBytesByNode.get(0)).isLessThan(limitBytes * 6 / 10);
+      context.putEvidence("fee", 1);
+    }
+  }
+
+  @Test
+  void writesWithinOneHeartbeatShareTheFreeMemory() {
+    try (TestCluster context = new TestCluster(2)) {
+      limitMemory(context, 3, 4_000_000);
+
+      List<CompletableFuture<?>> writes = new ArrayList<>();
+      for (int index = 0; index < 90; index++) {
+        writes.add(startPuts(context, index % 3, 20 * index, 20, 4_000));
+      }
+      context.runFor(2_000);
+
+      assertThat(writes).anyMatch(CompletableFuture::isCompletedExceptionally);
+      assertThat(peakUtilization).isBetween(0.6, 0.9);
+    }
+  }
+
+  @Test
+  void resultsWithinOneHeartbeatShareTheFreeMemory() {
+    try (TestCluster context = new TestCluster(3)) {
+      List<String> keys = defineFacts(context, 12);
+      limitMemory(context, 3, 3_000_000);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+
+      Outcome outcome = Outcome.OUTCOME_ACCEPTED;
+      for (int count = 0; count < 100 && outcome != Outcome.OUTCOME_LIMIT_EXCEEDED; count++) {
+        outcome = commitLargeValue(context, worker, 400_000);
+      }
+      context.runFor(500);
+
+      assertThat(peakUtilization).isBetween(0.75, 0.95);
+      assertThat(keys)
+          .anyMatch(key -> context.lookupFact(0, key).getStatus() == FactStatus.FACT_STATUS_FAILED);
+    }
+  }
+
+  @Test
+  void singleLargeValueForecastsNoShortage() {
+    try (TestCluster context = new TestCluster(4)) {
+      defineFacts(context, 20);
+      limitMemory(context, 3, 10_000_000);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+
+      assertThat(commitLargeValue(context, worker, 1_000_000)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      context.runFor(500);
+
+      context.putEvidence("fee", 1);
+    }
+  }
+
+  @Test
+  void rebuildAfterALostNodeWaitsForMemory() {
+    ClusterSettings settings =
+        new ClusterSettings(
+            4,
+            0,
+            3,
+            4,
+            4,
+            NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+            NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+            5_000,
+            0,
+            TestCluster.RAFT_SETTINGS);
+    try (TestCluster context = new TestCluster(5, settings)) {
+      fillNodes(context, 4, 0.72);
+
+      context.cluster.crashNode(3);
+      context.runFor(20_000);
+
+      assertThat(peakUtilization).isLessThan(0.87);
+      assertThat(getTopology(context).getIsRebalancing()).isTrue();
+      assertThat(getMemoryWait(context)).contains("waits for memory", "over 85%");
+
+      limitBytes *= 2;
+      context.runFor(20_000);
+
+      assertThat(getTopology(context).getShardsList())
+          .allMatch(shard -> shard.getReplicasList().containsAll(List.of(0, 1, 2)));
+      assertThat(getMemoryWait(context)).isEmpty();
+    }
+  }
+
+  @Test
+  void splitWaitsForMemoryAndItsParentReleasesTheMovedFacts() {
+    try (TestCluster context = new TestCluster(6)) {
+      fillNodes(context, 3, 0.72);
+      long usedBytes = usedBytesByNode.get(0);
+
+      ChangeMembershipRequest split = ChangeMembershipRequest.newBuilder().setShardCount(2).build();
+      context.callWithRetries(api -> api.changeMembership(split));
+      context.runFor(5_000);
+
+      assertThat(getTopology(context).getShardsCount()).isEqualTo(1);
+      assertThat(getMemoryWait(context)).contains("Shard 1 waits for memory");
+
+      limitBytes *= 2;
+      context.runFor(10_000);
+
+      assertThat(getTopology(context).getShardsCount()).isEqualTo(2);
+      assertThat(usedBytesByNode.get(0)).isLessThan(usedBytes * 12 / 10);
+    }
+  }
+
+  @Test
+  void shortageOutlastsTheRestartOfItsNode() {
+    try (TestCluster context = new TestCluster(7)) {
+      context.cluster.getNode(1).setMemoryModel(_ -> MemoryLimitsTest.createLimit(800, 1_000));
+      context.runFor(2_000);
+
+      // The node has loaded nothing, and cannot catch up.
+      context.cluster.crashNode(1);
+      context.network.dropMessages(TestCluster.matchNode(1, TestCluster.SHARD_GROUP));
+      context.cluster.startNode(1);
+      context.cluster.getNode(1).setMemoryModel(_ -> MemoryLimitsTest.createLimit(0, 1_000));
+      context.runFor(3_000);
+
+      assertThatThrownBy(() -> context.putEvidence("fee", 1)).hasMessageContaining("node 1");
+      context.healNetwork();
+      context.runFor(10_000);
+      context.putEvidence("fee", 1);
+    }
+  }
+
+  private void limitMemory(TestCluster context, int nodeCount, long byteCount) {
+    limitBytes = byteCount;
+    for (int nodeId : IntStream.range(0, nodeCount).toArray()) {
+      context
+          .cluster
+          .getNode(nodeId)
+          .setMemoryModel(
+              tableSize -> {
+                long usedBytes = tableSize.getTotalBytes();
+                usedBytesByNode.put(nodeId, usedBytes);
+                peakUtilization = Math.max(peakUtilization, (double) usedBytes / limitBytes);
+                return MemoryLimitsTest.createLimit(usedBytes, limitBytes);
+              });
+    }
+    context.runFor(500);
+  }
+
+  /** Defines facts with long keys, and sets the limit by the node that has the most. */
+  private void fillNodes(TestCluster context, int nodeCount, double utilization) {
+    List<String> keys = IntStream.range(0, 4_000).mapToObj(i -> i + "k".repeat(1_000)).toList();
+    DefineRequest request = context.createDefineRequest(keys);
+    context.callWithRetries(api -> api.define(request));
+    context.startWorker();
+    context.runFor(10_000);
+    limitMemory(context, nodeCount, limitBytes);
+    limitBytes = (long) (limitBytes * peakUtilization / utilization);
+    context.runFor(500);
+  }
+
+  private static List<String> defineFacts(TestCluster context, int count) {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> "report/" + index).toList();
+    DefineRequest request = context.createDefineRequest(keys);
+    context.callWithRetries(api -> api.define(request));
+    return keys;
+  }
+
+  /** Commits the right value with leading zeros. */
+  private static Outcome commitLargeValue(TestCluster context, ManualWorker worker, int zeroCount) {
+    var job = worker.takeJob();
+    WorkRequest.Builder request = job.createResultRequest(job.runProgram(), false).toBuilder();
+    var result = request.getResultsBuilder(0).getResultsBuilder(0);
+    result.setValue(ByteString.copyFromUtf8("0".repeat(zeroCount)).concat(result.getValue()));
+    return context.waitFor(worker.sendResult(request.build()));
+  }
+
+  private static CompletableFuture<?> startPuts(
+      TestCluster context, int nodeId, int firstIndex, int count, int valueBytes) {
+    WriteRequest.Builder request = WriteRequest.newBuilder().setMaxHoldMs(0);
+    ByteString value = ByteString.copyFromUtf8("0".repeat(valueBytes));
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      request.addChangesBuilder().getPutBuilder().setKey("list/" + index).setValue(value);
+    }
+    return context.getApi(nodeId).write(context.writer.assignWriteId(request));
+  }
+
+  private static Topology getTopology(TestCluster context) {
+    return context.getStatus(0).getTopology();
+  }
+
+  private static String getMemoryWait(TestCluster context) {
+    return context.getStatus(getTopology(context).getRootLeader()).getMemoryWait();
+  }
+}
