@@ -11,6 +11,7 @@ import dev.factd.core.wire.ShardMessageKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * Finds tasks that wait for each other, across shards. A task that has waited for long sends a
@@ -24,6 +25,8 @@ final class CycleDetector {
   private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
   // The cost of probing is thus independent of the backlog.
   private static final int MAX_PROBES_PER_TICK = 16;
+  // Later probes have a queue of their own, so that tasks which wait for ever delay no new cycle.
+  private static final byte RECENT_PROBE_COUNT = 5;
   private static final int MAX_UNANSWERED_PROBE_COUNT = 4;
   private static final int MAX_NAMED_KEYS = 64;
 
@@ -31,36 +34,71 @@ final class CycleDetector {
   private final TaskTable tasks;
   private final InputWaits waits;
   private final ShardChannels channels;
-  private final TaskTimers timers;
+  private final LongPredicate hasSubscribers;
+  private final TaskTimers recentTimers;
+  private final TaskTimers laterTimers;
+  private int lastTimerId;
 
-  CycleDetector(LeaderTerm term, ShardRouter router, TaskTable tasks, InputWaits waits) {
+  CycleDetector(
+      LeaderTerm term,
+      ShardRouter router,
+      TaskTable tasks,
+      InputWaits waits,
+      LongPredicate hasSubscribers) {
     this.term = term;
     this.tasks = tasks;
     this.waits = waits;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_PROBES);
-    this.timers = new TaskTimers(term.loop());
+    this.hasSubscribers = hasSubscribers;
+    this.recentTimers = new TaskTimers(term.loop());
+    this.laterTimers = new TaskTimers(term.loop());
   }
 
-  /** Probes with growing delays while the task stays WAITING. */
+  /** Probes with growing delays while the task stays WAITING, and another waits for it. */
   void watchTask(Task task) {
-    if (task.state == Task.State.WAITING) {
-      scheduleProbe(task, task.hints == null ? MAX_PROBE_NANOS : FIRST_PROBE_NANOS);
+    task.probeTimerId = 0;
+    if (hasSubscribers.test(task.hash)) {
+      onTaskRequested(task);
     }
   }
 
-  private void scheduleProbe(Task task, long delayNanos) {
-    timers.addTimer(
-        task,
-        delayNanos,
-        () -> {
-          scheduleProbe(task, Math.min(MAX_PROBE_NANOS, 2 * delayNanos));
-          startProbe(task);
-        });
+  /** Only a task that another one waits for can be part of a cycle. */
+  void onTaskRequested(Task task) {
+    if (task.state == Task.State.WAITING && task.probeTimerId == 0) {
+      restartProbes(task, task.hints == null ? MAX_PROBE_NANOS : FIRST_PROBE_NANOS);
+    }
   }
 
-  private void startProbe(Task task) {
+  private void restartProbes(Task task, long delayNanos) {
+    task.probeCount = 0;
+    scheduleProbe(task, delayNanos);
+  }
+
+  private void scheduleProbe(Task task, long delayNanos) {
+    lastTimerId = lastTimerId % Integer.MAX_VALUE + 1;
+    int timerId = lastTimerId;
+    task.probeTimerId = timerId;
+    (isRecent(task) ? recentTimers : laterTimers)
+        .addTimer(
+            task,
+            delayNanos,
+            () -> {
+              if (task.probeTimerId == timerId) {
+                startProbe(task, delayNanos);
+              }
+            });
+  }
+
+  private static boolean isRecent(Task task) {
+    return task.probeCount < RECENT_PROBE_COUNT;
+  }
+
+  private void startProbe(Task task, long delayNanos) {
+    boolean isRecent = isRecent(task);
+    task.probeCount += (byte) (isRecent ? 1 : 0);
+    scheduleProbe(task, Math.min(MAX_PROBE_NANOS, 2 * delayNanos));
     FactRecord record = Objects.requireNonNull(term.log().getLatest(task.hash));
-    forwardProbe(task, CycleProbe.newBuilder().addPath(record.getKeyText()));
+    forwardProbe(task, CycleProbe.newBuilder().addPath(record.getKeyText()).setIsRecent(isRecent));
     Attempt attempt = task.attempt;
     if (attempt != null
         && attempt.cycleFailure != null
@@ -82,6 +120,8 @@ final class CycleDetector {
       // Only the probe of the highest hash returns, so a long chain costs few messages.
       if (task.hash < originHash && path.indexOf(path.getLast()) == path.size() - 1) {
         forwardProbe(task, probe.toBuilder());
+      } else if (task.hash > originHash && probe.getIsRecent() && !isRecent(task)) {
+        restartProbes(task, FIRST_PROBE_NANOS);
       }
       if (probe.getIsSecondLap()) {
         skipHint(task);
@@ -127,6 +167,7 @@ final class CycleDetector {
   }
 
   void tick(long now) {
-    timers.runDueActions(now, MAX_PROBES_PER_TICK);
+    recentTimers.runDueActions(now, MAX_PROBES_PER_TICK);
+    laterTimers.runDueActions(now, MAX_PROBES_PER_TICK);
   }
 }

@@ -29,6 +29,9 @@ final class InputWaits {
   /** The repair of a hint may hang. A run then shows whether the function still reads it. */
   private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A timer keeps its task in memory until it is due, and most waits end within this time. */
+  private static final long HINT_WATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
@@ -60,7 +63,7 @@ final class InputWaits {
     missingInputs.forEach(input -> wait.addInput(input, task.readLevel, false));
     advanceWait(task);
     if (!isCertain && task.state == Task.State.WAITING) {
-      watchHint(task, wait.getBlocker());
+      timers.addTimer(task, HINT_WATCH_DELAY_NANOS, () -> watchHint(task, wait.getBlocker()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.worker.CrashBackoff;
@@ -164,15 +165,19 @@ final class LeaseTable {
     tasks.enqueue(lease.task, true);
   }
 
-  /** Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. */
+  /**
+   * Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. A run on
+   * superseded inputs is only repeated.
+   */
   void fail(ActiveLease lease, Computation computation, String message, Outcome cause) {
-    if (lease.isSuperseded) {
+    Task task = lease.task;
+    task.hints = computation.getInputRefs();
+    if (lease.isSuperseded || !tasks.isCurrent(computation)) {
+      tasks.recordSupersededRun(task, StaleFinder.UNKNOWN_KEY);
       release(lease, cause);
       return;
     }
-    Task task = lease.task;
     end(lease, cause);
-    task.hints = computation.getInputRefs();
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
     attempt.failedOffer = lease.offer;
     attempt.count++;

@@ -77,7 +77,7 @@ public final class ShardRepairs {
     publisher = new InputPublisher(term, host, tasks);
     waits = new InputWaits(term.loop(), tasks, subscriber);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver);
-    cycles = new CycleDetector(term, host, tasks, waits);
+    cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
     results = new ResultValidator(term, tasks, leases, workers, commits);
@@ -116,6 +116,11 @@ public final class ShardRepairs {
     @Override
     public void onLeaseAwaited(Task task) {
       leases.promote(task);
+    }
+
+    @Override
+    public void onTaskRequested(Task task) {
+      cycles.onTaskRequested(task);
     }
 
     @Override

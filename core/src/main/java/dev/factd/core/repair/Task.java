@@ -79,6 +79,12 @@ final class Task implements Repair {
    */
   boolean hasReceivedInputs;
 
+  /** Identifies the timer of the next cycle probe, or is 0 while the WAITING task has none. */
+  int probeTimerId;
+
+  /** The probes since the task's wait began, or since a recent probe reached it. */
+  byte probeCount;
+
   /** The counter of the task's lease while LEASED. */
   long leaseCounter;
 

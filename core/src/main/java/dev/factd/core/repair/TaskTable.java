@@ -46,6 +46,9 @@ final class TaskTable implements InputPublisher.Repairs {
     /** A lookup has started to wait for a task that is LEASED. */
     void onLeaseAwaited(Task task);
 
+    /** Another task waits for this one. */
+    void onTaskRequested(Task task);
+
     /** A change has superseded the task's run, or the inputs for which it waited. */
     void onMiss(Task task);
 
@@ -253,6 +256,7 @@ final class TaskTable implements InputPublisher.Repairs {
       return;
     }
     raisePriority(task, readLevel, true);
+    listener.onTaskRequested(task);
     Attempt attempt = task.attempt;
     if (attempt != null && attempt.failure != null) {
       // A fact that failed through its own input passes on the original cause.
@@ -284,6 +288,13 @@ final class TaskTable implements InputPublisher.Repairs {
       task.getOrCreateHistory().isTooSlow = true;
       listener.onStatusChange(task.hash);
     }
+  }
+
+  boolean isCurrent(Computation computation) {
+    computation.addTo(closureBuilder);
+    return term.store()
+        .getSegments()
+        .isCurrent(closureBuilder.takeClosure(), computation.changeCount());
   }
 
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
@@ -372,8 +383,8 @@ final class TaskTable implements InputPublisher.Repairs {
 
   private void withdrawValue(Task task, Attempt attempt) {
     long revision = term.evidence().getRevision();
-    // The fact may be deleted at this revision. A change of its key ends the attempt in any case.
-    if (!attempt.closure.hasChangedEntry(task.hash, term.evidence())
+    // An attempt on superseded inputs is about to be dropped, and says nothing about this revision.
+    if (term.store().getSegments().isCurrent(attempt.closure)
         && term.log().withdrawFact(task.hash, revision)) {
       task.record = null;
     }

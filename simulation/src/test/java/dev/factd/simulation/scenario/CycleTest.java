@@ -10,13 +10,18 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -115,6 +120,78 @@ class CycleTest {
       assertStatus(context, keys.reversed(), FACT_STATUS_STALE);
       context.waitUntilValid(keys.getLast());
     }
+  }
+
+  /**
+   * Each of the other facts waits for an undefined input, and has a dependent that waits for it.
+   */
+  @Test
+  void reversedDependencyIsResolvedWhileManyFactsWait() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.startWorker();
+      Key mode = Key.ofEvidence("mode");
+      context.putEvidence("mode", 0);
+      defineBranch(context, "first", new Program.Branch(mode, Key.ofFact("second"), mode));
+      defineBranch(context, "second", new Program.Branch(mode, mode, Key.ofFact("first")));
+      DefineRequest.Builder request = DefineRequest.newBuilder();
+      for (int index = 0; index < 4_000; index++) {
+        request.addDefinitions(createDefinition(context, "cost" + index, "undefined"));
+        request.addDefinitions(createDefinition(context, "quote" + index, "cost" + index));
+      }
+      context.callWithRetries(api -> api.define(request.build()));
+      context.runFor(20_000);
+
+      context.putEvidence("mode", 1);
+      context.runFor(1_500);
+
+      assertStatus(context, List.of("first", "second"), FactStatus.FACT_STATUS_VALID);
+    }
+  }
+
+  @SeededTest
+  void cycleIsWithdrawnWhileItsRateKeepsChanging(long seed) {
+    try (TestCluster context = new TestCluster(seed, FACT_COUNT)) {
+      Key mode = Key.ofEvidence("mode");
+      context.putEvidence("mode", 0);
+      defineBranch(context, "fact0", new Program.Branch(mode, mode, Key.ofFact("fact19")));
+      for (int index = 1; index < 20; index++) {
+        context.defineFact(
+            "fact" + index, Key.ofEvidence("rate"), Key.ofFact("fact" + (index - 1)));
+      }
+      context.startWorker();
+      context.waitUntilValid("fact19");
+      context.putEvidence("mode", 1);
+
+      for (int value = 0; value < 400; value++) {
+        context.writer.sendWrite(
+            WriteRequest.newBuilder().addChanges(Writer.createPut("rate", value)), _ -> {});
+        context.runFor(20);
+      }
+
+      for (int index = 0; index < 20; index++) {
+        assertThat(
+                context
+                    .cluster
+                    .getHistory()
+                    .getNotices("fact" + index)
+                    .lastEntry()
+                    .getValue()
+                    .getIsWithdrawn())
+            .isTrue();
+      }
+    }
+  }
+
+  private static void defineBranch(TestCluster context, String key, Program.Step branch) {
+    context.defineFact(key, new Program(FUNCTION, List.of(branch), 1_000, MILLISECOND));
+  }
+
+  private static Definition createDefinition(TestCluster context, String key, String inputKey) {
+    Definition definition =
+        context.catalog.createDefinition(
+            key, createProgram(1_000, 1, Key.ofFact(inputKey)), List.of());
+    context.catalog.addInitialDefinition(definition);
+    return definition;
   }
 
   private static int getLeaderId(int shard) {

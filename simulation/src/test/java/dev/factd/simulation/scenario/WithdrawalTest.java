@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
@@ -19,13 +20,17 @@ class WithdrawalTest {
   /** {@code price} throws on the invalid rate, and {@code quote} reads {@code price}. */
   private static TestCluster createGraph(long seed, int shardCount) {
     TestCluster context = new TestCluster(seed, shardCount);
-    context.putEvidence("rate", 1);
-    List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_RATE));
-    context.defineFact("price", new Program(FUNCTION, steps, Integer.MAX_VALUE, 1_000_000));
+    definePrice(context);
     context.defineFact("quote", Key.ofFact("price"));
     context.startWorker();
     context.waitUntilValid("quote");
     return context;
+  }
+
+  private static void definePrice(TestCluster context) {
+    context.putEvidence("rate", 1);
+    List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_RATE));
+    context.defineFact("price", new Program(FUNCTION, steps, Integer.MAX_VALUE, 1_000_000));
   }
 
   @SeededTest
@@ -65,6 +70,25 @@ class WithdrawalTest {
       assertThat(context.collectNotices("total"))
           .extracting(Notice::getIsWithdrawn)
           .containsExactly(false, true, false);
+    }
+  }
+
+  @SeededTest
+  void failureOnSupersededEvidenceWithdrawsNothing(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      definePrice(context);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      context.putEvidence("rate", INVALID_RATE);
+      Job failingJob = worker.takeJob();
+      context.putEvidence("rate", 1);
+
+      worker.commitJob(failingJob);
+      worker.commitJob(worker.takeJob());
+
+      assertThat(context.collectNotices("price"))
+          .extracting(Notice::getIsWithdrawn)
+          .containsExactly(false, false);
     }
   }
 

@@ -15,14 +15,15 @@ class WorkerGroupTest {
       ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
       worker.commitJob(worker.takeJob());
 
+      for (int count = 0; count < 100; count++) {
+        context.lookupFact(SHARD_LEADER, "quote");
+      }
+      context.runFor(600);
       context.putEvidence("rate", 2);
       worker.commitJob(worker.takeJob());
       worker.stopGrants();
       context.runFor(20);
       context.putEvidence("rate", 3);
-      for (int count = 0; count < 500; count++) {
-        context.lookupFact(SHARD_LEADER, "quote");
-      }
 
       for (int index = 0; index < 40; index++) {
         context.functionVersions.put("other" + index, 1);
