@@ -1,6 +1,7 @@
 package dev.factd.server.http;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Writes server-sent events. The headers go out with the first write, so that an earlier failure
@@ -20,10 +21,10 @@ final class EventStream {
   }
 
   /** Sets the id that the client sends as Last-Event-ID when it reconnects. It never decreases. */
-  synchronized void sendId(long id) throws IOException {
-    if (id > sentId) {
-      sentId = id;
-      writeText("id: " + id + "\n\n");
+  synchronized void sendId(OptionalLong id) throws IOException {
+    if (id.orElse(sentId) > sentId) {
+      sentId = id.getAsLong();
+      writeText("id: " + sentId + "\n\n");
     }
   }
 

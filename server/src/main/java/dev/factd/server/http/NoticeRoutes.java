@@ -96,22 +96,19 @@ final class NoticeRoutes {
   }
 
   /** The consumer lives only as long as the stream, so the client keeps the id between streams. */
-  private static void sendSubscriptionId(OpenStream stream, EventStream events) throws IOException {
+  private static OptionalLong checkSubscriptionId(OpenStream stream) {
     OptionalLong id = stream.consumer().join().getSubscriptionId();
-    if (id.isEmpty()) {
-      return;
-    }
-    if (id.getAsLong() > stream.knownId()) {
+    if (id.isPresent() && id.getAsLong() > stream.knownId()) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_NOT_FOUND,
           "the subscription was deleted and created again since Last-Event-ID, so notices are lost");
     }
-    events.sendId(id.getAsLong());
+    return id;
   }
 
   private static void sendBatch(OpenStream stream, NoticeBatch batch, EventStream events)
       throws IOException {
-    sendSubscriptionId(stream, events);
+    events.sendId(checkSubscriptionId(stream));
     stream.sentVersions().merge(batch.getShard(), batch.getLastVersion(), Math::max);
     events.sendEvent("notices", batch);
   }
@@ -126,8 +123,9 @@ final class NoticeRoutes {
         .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .join()) {
       call.getGrant().checkNotRevoked();
-      sendSubscriptionId(stream, events);
+      OptionalLong id = checkSubscriptionId(stream);
       events.sendHeartbeat();
+      events.sendId(id);
     }
   }
 
