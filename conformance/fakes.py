@@ -34,8 +34,10 @@ class ConsumerStream:
     # None ends the stream.
     responses: SimpleQueue[ConsumeResponse | None] = field(default_factory=SimpleQueue)
 
-    def send_notices(self, *versions: int, subscription_id: int = 1) -> None:
+    def send_notices(self, *versions: int, subscription_id: int = 1, padding: str = "") -> None:
         notices = [Notice(key="key", version=version, value=str(version).encode()) for version in versions]
+        for notice in notices:
+            notice.inputs.add(key=padding)
         self.responses.put(
             ConsumeResponse(
                 batches=[NoticeBatch(notices=notices, last_version=versions[-1])] if versions else [],
@@ -60,6 +62,7 @@ class FakeNode:
         self.define_failures: list[grpc.StatusCode | None] = []
         self.has_trailers = True
         self._held_writes: list[tuple[WriteRequest, SimpleQueue[WriteResponse | None]]] = []
+        self._stream_generation = 0
         self._lock = threading.Lock()
         self._consumer_streams: SimpleQueue[ConsumerStream] = SimpleQueue()
         unary_handlers: dict[str, Callable[[bytes, Any], Any]] = {
@@ -94,12 +97,15 @@ class FakeNode:
     def take_consumer_stream(self) -> ConsumerStream:
         return self._consumer_streams.get(timeout=TIMEOUT_S)
 
-    def release_writes(self) -> None:
+    def stall_streams(self) -> None:
+        """Ignore the requests of the open streams, as a paused node behind a gRPC load balancer does."""
+        self._stream_generation += 1
+
+    def release_writes(self, outcome: WriteOutcome = WriteOutcome.WRITE_OUTCOME_APPLIED) -> None:
         with self._lock:
             self.holds_writes = False
             while self._held_writes:
                 request, responses = self._held_writes.pop(0)
-                outcome = WriteOutcome.WRITE_OUTCOME_APPLIED
                 responses.put(WriteResponse(outcome=outcome, revision=200, sequence=request.id.sequence))
 
     def close(self) -> None:
@@ -158,16 +164,20 @@ class FakeNode:
         responses: SimpleQueue[WriteResponse | None] = SimpleQueue()
 
         def accept_writes(message: WriteRequests) -> None:
+            if message.is_probe:
+                responses.put(WriteResponse())
             for request in message.requests:
                 self._accept_write(request, responses)
 
         for response in self._run_stream(messages, accept_writes, responses, context):
-            yield WriteResponses(responses=[response]).SerializeToString()
+            yield WriteResponses(responses=[response] if response.sequence else []).SerializeToString()
 
     def _consume(self, messages: Iterator[ConsumeRequest], context: Any) -> Iterator[bytes]:
         stream = ConsumerStream()
 
         def accept_request(request: ConsumeRequest) -> None:
+            if request.is_probe:
+                stream.responses.put(ConsumeResponse())
             if request.HasField("hello"):
                 self._consumer_streams.put(stream)
             stream.acknowledged_versions.extend(item.version for item in request.acknowledgements)
@@ -178,10 +188,13 @@ class FakeNode:
     def _run_stream(
         self, requests: Iterator[Any], handler: Callable[[Any], None], responses: SimpleQueue[Any], context: Any
     ) -> Iterator[Any]:
+        generation = self._stream_generation
+
         def read_requests() -> None:
             with suppress(grpc.RpcError):
                 for request in requests:
-                    handler(request)
+                    if generation == self._stream_generation:
+                        handler(request)
             responses.put(None)
 
         context.send_initial_metadata([(EPOCH_HEADER, str(self.epoch))])
@@ -194,6 +207,7 @@ class FaultProxy:
 
     def __init__(self, target_port: int) -> None:
         self.target_port = target_port
+        self.connection_count = 0
         self.bytes_per_second: float | None = None
         self._listener = socket.socket()
         # A small buffer makes the writes of a client block soon after the proxy stops reading.
@@ -219,6 +233,7 @@ class FaultProxy:
             while True:
                 client, _ = self._listener.accept()
                 upstream = socket.create_connection(("127.0.0.1", self.target_port))
+                self.connection_count += 1
                 self._sockets += [client, upstream]
                 for pair in ((client, upstream), (upstream, client)):
                     threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()

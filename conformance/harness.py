@@ -30,6 +30,11 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
+def create_plaintext_environment(endpoint: str) -> dict[str, str]:
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith("FACTD_")}
+    return inherited | {"FACTD_ENDPOINTS": endpoint}
+
+
 class Cluster:
     """Three local nodes with TLS and tokens."""
 

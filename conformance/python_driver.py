@@ -32,6 +32,8 @@ class Operations:
         self._client = Client(self._options)
         self._notices: list[str] = []
         self._started_keys: list[str] = []
+        self._is_handler_released = threading.Event()
+        self._is_handler_released.set()
 
     def put(self, key: str, value: str) -> int:
         return self._client.put(key, value.encode()).revision
@@ -123,12 +125,19 @@ class Operations:
 
     def start_consumer(self, name: str, should_fail: bool) -> None:
         def handle_batch(batch: NoticeBatch) -> None:
+            self._is_handler_released.wait()
             for notice in batch.notices:
                 if should_fail:
                     raise RuntimeError("the handler failed")
                 self._notices.append(f"{notice.key}={notice.value.decode()}")
 
         self._consumer = self._client.consume(name, handle_batch)
+
+    def block_handler(self) -> None:
+        self._is_handler_released.clear()
+
+    def release_handler(self) -> None:
+        self._is_handler_released.set()
 
     def wait_for_consumer(self) -> None:
         self._consumer.wait_for_termination()

@@ -1,13 +1,15 @@
 """The rules that every SDK must keep under faults, against scripted nodes."""
 
-import os
+import socket
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 
 import grpc
 import pytest
+from factd import WriteOutcome
 from fakes import FakeNode, FaultProxy
-from harness import TIMEOUT_S, Driver, DriverError, wait_until
+from harness import TIMEOUT_S, Driver, DriverError, create_plaintext_environment, wait_until
 
 Connect = Callable[..., Driver]
 
@@ -29,8 +31,7 @@ def proxy(stack: ExitStack, node: FakeNode) -> FaultProxy:
 @pytest.fixture
 def connect(stack: ExitStack, pytestconfig: pytest.Config) -> Connect:
     def connect(endpoint: str) -> Driver:
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("FACTD_")}
-        driver = Driver(pytestconfig.getoption("sdk"), environment | {"FACTD_ENDPOINTS": endpoint}, TIMEOUT_S)
+        driver = Driver(pytestconfig.getoption("sdk"), create_plaintext_environment(endpoint), TIMEOUT_S)
         stack.callback(driver.stop)
         driver.call("get", "key")
         return driver
@@ -79,6 +80,20 @@ def test_put_waits_for_an_atomic_write_of_more_keys(node: FakeNode, connect: Con
     wait_until(lambda: node.writes)
     assert_times_out(sdk, "put", "first", "overtaking")
     assert all(len(write.changes) == 2 for write in node.writes)
+
+
+def test_expired_value_is_not_renewed_over_a_later_write(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("publish_value", "key", "published")
+    wait_until(lambda: node.writes)
+    sdk.call("start_put_all", ["key"])
+    wait_until(lambda: any(not write.changes[0].put.value for write in node.writes))
+    node.release_writes(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED)
+    # This outlasts the delay of a retry.
+    sdk.call("publish", ["marker"], 200)
+    values = [write for write in node.writes if write.changes[0].put.value == b"published"]
+    assert len({write.id.base_revision for write in values}) == 1
 
 
 def test_define_waits_for_a_delete_of_its_fact(node: FakeNode, connect: Connect) -> None:
@@ -187,6 +202,60 @@ def test_consumer_finds_a_member_that_its_endpoint_does_not_know(
     for member in (added_node, second_node):
         member.set_members(node.address, second_node.address, added_node.address)
     added_node.take_consumer_stream()
+
+
+def test_idle_client_learns_of_added_nodes(
+    stack: ExitStack, node: FakeNode, second_node: FakeNode, connect: Connect
+) -> None:
+    sdk = connect(node.address)
+    second_node.value = b"added"
+    proxy = FaultProxy(second_node.port)
+    stack.callback(proxy.stop)
+    for member in (second_node, node):
+        member.set_members(node.address, proxy.address)
+    wait_until(lambda: proxy.connection_count)
+    node.close()
+    assert sdk.call("get", "key") == "added"
+
+
+def test_blocked_handler_pauses_its_stream(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    sdk.call("block_handler")
+    sdk.call("start_consumer", "name", False)
+    stream = node.take_consumer_stream()
+    for version in range(1, 301):
+        stream.send_notices(version, padding="x" * 1_000_000)
+    # Only an SDK that keeps reading can fail here, and a longer wait would not change that.
+    time.sleep(3)
+    assert stream.responses.qsize() > 100
+    sdk.call("release_handler")
+    wait_until(lambda: 300 in stream.acknowledged_versions)
+
+
+def test_stalled_streams_are_replaced_although_their_connection_works(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    node.take_consumer_stream()
+    sdk.call("publish_value", "key", "first")
+    wait_until(lambda: node.writes)
+    node.stall_streams()
+    sdk.call("publish_value", "key", "second")
+    wait_until(lambda: any(write.changes[0].put.value == b"second" for write in node.writes))
+    node.take_consumer_stream()
+
+
+def test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off(
+    stack: ExitStack, node: FakeNode, second_node: FakeNode, proxy: FaultProxy, connect: Connect
+) -> None:
+    closed_port = stack.enter_context(socket.socket())
+    closed_port.bind(("127.0.0.1", 0))
+    for member in (node, second_node):
+        member.set_members(*[f"127.0.0.1:{closed_port.getsockname()[1]}"] * 2)
+    second_node.value = b"majority"
+    sdk = connect(proxy.address)
+    node.is_partitioned = True
+    proxy.target_port = second_node.port
+    assert sdk.call("get", "key") == "majority"
 
 
 def test_silent_connection_is_replaced(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:

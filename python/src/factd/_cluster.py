@@ -1,5 +1,6 @@
 """The topology of one cluster, and the connections to its nodes."""
 
+import itertools
 import random
 import threading
 import time
@@ -7,13 +8,13 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 import grpc
 from google.protobuf.message import Message
 
 from factd._connection import ClusterIdentity, Connection
-from factd.errors import PermanentError, create_unavailable
+from factd.errors import FactdError, PermanentError, create_unavailable
 from factd.options import ClientOptions
 from factd.v1.cluster_pb2 import GetTopologyRequest, Topology
 from factd.v1.common_pb2 import ErrorCode
@@ -24,6 +25,7 @@ _MIN_BACKOFF_S = 0.005
 _MAX_BACKOFF_S = 0.5
 _MIN_CONNECTION_AGE_S = 1
 _CLOSE_TIMEOUT_S = 1
+_POLL_INTERVAL_S = 1
 
 Response = TypeVar("Response", bound=Message)
 
@@ -146,6 +148,10 @@ class Cluster:
 
     def record_topology(self, topology: Topology) -> None:
         with self._lock:
+            if topology.nodes and not self.topology.nodes:
+                threading.Thread(
+                    target=_poll_topologies, args=[ref(self), self._closed], name="factd-topology", daemon=True
+                ).start()
             if topology.revision >= self.topology.revision:
                 self.topology = topology
                 current = [*self.options.list_endpoints(), *(node.client_address for node in topology.nodes)]
@@ -175,6 +181,18 @@ class Cluster:
 
     def _read_ca_file(self) -> bytes | None:
         return None if self.options.ca_file is None else Path(self.options.ca_file).read_bytes()
+
+
+def _poll_topologies(cluster_reference: ref[Cluster], closed: threading.Event) -> None:
+    """Ask every address in turn, because a node that is cut off from the others learns of no new member."""
+    for index in itertools.count():
+        if closed.wait(_POLL_INTERVAL_S) or (cluster := cluster_reference()) is None:
+            return
+        addresses = sorted(cluster.list_addresses())
+        with suppress(FactdError):
+            cluster.probe_node(addresses[index % len(addresses)])
+        # A client that nobody has closed can still be collected.
+        del cluster
 
 
 class Attempt(Generic[Response]):

@@ -15,6 +15,9 @@ _CHANNEL_OPTIONS = [
     ("grpc.max_reconnect_backoff_ms", 500),
     ("grpc.dns_min_time_between_resolutions_ms", 1000),
     ("grpc.enable_retries", 0),
+    # A fixed window bounds what a paused stream buffers.
+    ("grpc.http2.bdp_probe", 0),
+    ("grpc.http2.lookahead_bytes", 8 << 20),
     # Otherwise a new channel would share the TCP connection of the channel that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
 ]

@@ -18,12 +18,21 @@ from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError
+from factd.v1.evidence_pb2 import WriteRequests
+from factd.v1.notices_pb2 import ConsumeRequest
+from factd.v1.work_pb2 import WorkRequest
 
 LOGGER = logging.getLogger("factd")
 
 _RECONNECT_DELAY_S = 0.1
 _DIRECT_ROUTE_CHECK_INTERVAL_S = 10
 _CLOSE_TIMEOUT_S = 1
+_STREAM_PROBE_TICK_COUNT = 10
+_PROBES: dict[str, Message] = {
+    "Consume": ConsumeRequest(is_probe=True),
+    "StreamWrites": WriteRequests(is_probe=True),
+    "Work": WorkRequest(is_probe=True),
+}
 
 
 def start_thread(name: str, target: Callable[[], None]) -> threading.Thread:
@@ -66,8 +75,9 @@ class Stream:
         self.address = address
         self.ended = threading.Event()
         self.response_count = 0
-        # The listener sets this while it has requests that the node must answer.
-        self.is_response_due = False
+        # While this event is clear, flow control pauses the node. A listener may replace it in on_open.
+        self.has_room = threading.Event()
+        self.has_room.set()
         self._identity = cluster.identity
         self._listener = listener
         # Guards the calls of the listener.
@@ -95,9 +105,15 @@ class Stream:
                 self._listener.on_end(self)
                 self.ended.set()
 
+    def _wait_for_room(self) -> bool:
+        while not self.ended.is_set():
+            if self.has_room.wait(TICK_S):
+                return True
+        return False
+
     def _read_responses(self) -> None:
         try:
-            for payload in self._call:
+            while self._wait_for_room() and (payload := next(self._call, None)) is not None:
                 self._identity.check_response(self.address, self._call)
                 self.response_count += 1
                 with self._lock:
@@ -125,7 +141,7 @@ class StreamSet:
         self._streams: dict[int | None, Stream] = {}
         self._node_threads: dict[int, threading.Thread] = {}
         self._timeout_tick_counts: dict[int | None, int] = {}
-        self._rotations: defaultdict[int | None, Iterator[int]] = defaultdict(itertools.count)
+        self._rotations: defaultdict[int, Iterator[int]] = defaultdict(itertools.count)
         self._start_loop(self._follow_membership if to_every_node else lambda: self._run_stream(None))
 
     def close(self) -> None:
@@ -160,10 +176,6 @@ class StreamSet:
         return start_thread("connect", repeat_step)
 
     def _follow_membership(self) -> bool:
-        if self._node_threads:
-            # The preferred node answers even while it is cut off from the others, and then learns of no new member.
-            with suppress(RetryableError):
-                self._cluster.probe_node(self._choose_next_address(None))
         fetch_topology(self._cluster, time.monotonic() + 2 * PROBE_TIMEOUT_S)
         for node in self._cluster.topology.nodes:
             thread = self._node_threads.get(node.id)
@@ -196,7 +208,7 @@ class StreamSet:
             return self._cluster.get_preferred_address()
         return next((node.client_address for node in self._cluster.topology.nodes if node.id == node_id), None)
 
-    def _choose_next_address(self, node_id: int | None) -> str:
+    def _choose_next_address(self, node_id: int) -> str:
         addresses = sorted(self._cluster.list_addresses())
         return addresses[next(self._rotations[node_id]) % len(addresses)]
 
@@ -234,13 +246,16 @@ class StreamSet:
 
     def _watch_stream(self, stream: Stream, watchdog: Watchdog, node_id: int | None, direct_address: str) -> None:
         """Return when the stream has ended, or no longer needs its relay. Raise if its node is unresponsive."""
-        response_count = 0
+        response_count = silent_tick_count = 0
         route_check_time = time.monotonic() + _DIRECT_ROUTE_CHECK_INTERVAL_S
         while not stream.ended.wait(TICK_S):
-            if stream.response_count != response_count:
-                response_count = stream.response_count
+            if stream.response_count != response_count or not stream.has_room.is_set():
+                response_count, silent_tick_count = stream.response_count, 0
                 watchdog.record_response()
-            watchdog.tick(is_response_due=stream.is_response_due)
+            silent_tick_count += 1
+            if silent_tick_count == _STREAM_PROBE_TICK_COUNT:
+                stream.send_request(_PROBES[self._method])
+            watchdog.tick(is_response_due=silent_tick_count >= _STREAM_PROBE_TICK_COUNT)
             if stream.address != direct_address and time.monotonic() > route_check_time:
                 if self._is_reachable(direct_address, node_id):
                     return

@@ -31,6 +31,7 @@ class Writer:
         self._client_id = secrets.randbits(64) | 1
         self._last_sequence = 0
         self._known_revision = 0
+        self._first_base_revision = 0
         # The writes that are in flight, or that were abandoned and may still be applied.
         self._unresolved_count = 0
 
@@ -61,7 +62,13 @@ class Writer:
             self.locks.release_locks(locks)
 
     def get_base_revision(self) -> int:
-        return max(self._known_revision, self._cluster.topology.revision)
+        revision = max(self._known_revision, self._cluster.topology.revision)
+        self._first_base_revision = self._first_base_revision or revision
+        return revision
+
+    def get_first_base_revision(self) -> int:
+        """Return a revision that precedes every write of this client."""
+        return self._first_base_revision or self.get_base_revision()
 
     def record_revision(self, revision: int) -> None:
         self._known_revision = max(self._known_revision, revision)

@@ -13,6 +13,8 @@ from factd.errors import PermanentError
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.notices_pb2 import Acknowledgement, ConsumeRequest, ConsumeResponse, ConsumerHello, NoticeBatch
 
+# The window of a shard is no bound: it starts again whenever the shard returns to a stream.
+_MAX_QUEUED_BYTES = 8 << 20
 _DEFERRED_HANDLER_MESSAGE = "handler must process a batch before it returns, so it cannot be async or a generator"
 
 
@@ -45,6 +47,7 @@ class NoticeConsumer(Service):
     def _handle_batches(self) -> None:
         try:
             for stream, batch in iter(self._receiver.batches.get, None):
+                self._receiver.count_queued_bytes(-batch.ByteSize())
                 if self._termination.event.is_set():
                     break
                 # The next stream repeats the batches of one that has ended.
@@ -70,15 +73,28 @@ class NoticeConsumer(Service):
 
 
 class _Receiver:
-    """Queues the batches of all streams. The servers bound the unacknowledged bytes."""
+    """Queues the batches of all streams. It stops reading them while the queue is full."""
 
     def __init__(self, subscription: str, termination: Termination) -> None:
         self.batches: SimpleQueue[tuple[Stream, NoticeBatch] | None] = SimpleQueue()
         self._hello = ConsumerHello(subscription=subscription, consumer_id=secrets.randbits(64) | 1)
         self._termination = termination
         self._subscription_ids: dict[int, int] = {}
+        self._lock = threading.Lock()
+        self._queued_bytes = 0
+        self._has_room = threading.Event()
+        self._has_room.set()
+
+    def count_queued_bytes(self, byte_count: int) -> None:
+        with self._lock:
+            self._queued_bytes += byte_count
+            if self._queued_bytes < _MAX_QUEUED_BYTES:
+                self._has_room.set()
+            else:
+                self._has_room.clear()
 
     def on_open(self, stream: Stream) -> None:
+        stream.has_room = self._has_room
         stream.send_request(ConsumeRequest(hello=self._hello))
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
@@ -88,6 +104,7 @@ class _Receiver:
                 message = f"subscription {self._hello.subscription} was deleted and created again, so notices are lost"
                 self.on_permanent_error(PermanentError(ErrorCode.ERROR_CODE_NOT_FOUND, message))
         for batch in response.batches:
+            self.count_queued_bytes(batch.ByteSize())
             self.batches.put((stream, batch))
 
     def on_end(self, stream: Stream) -> None:

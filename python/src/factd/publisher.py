@@ -56,13 +56,13 @@ class Publisher:
         self._sender.flush()
 
     def close(self) -> None:
-        """Flush, and stop."""
+        """Refuse further values, flush, and stop."""
+        error = PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
+        self._sender.refuse_values(error)
         try:
             self.flush()
         finally:
-            self._sender.on_permanent_error(
-                PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
-            )
+            self._sender.on_permanent_error(error)
             self._streams.close()
 
 
@@ -87,12 +87,13 @@ class _Sender:
         self._last_refusal = "no node is reachable"
         self._first_failure: FactdError | None = None
         self._stop_error: PermanentError | None = None
+        self._refusal: PermanentError | None = None
         start_thread("publisher", self._run_timers)
 
     def add_value(self, key: str, value: bytes) -> None:
         with self._condition:
-            if self._stop_error:
-                raise self._stop_error
+            if error := self._stop_error or self._refusal:
+                raise error
             if key not in self._newest_locks and len(self._latest_values) >= _MAX_PENDING_COUNT:
                 raise RetryableError(ErrorCode.ERROR_CODE_OVERLOADED, f"{_MAX_PENDING_COUNT} keys are unacknowledged")
             # The id is never resolved, because a replaced value may stay in flight without an outcome.
@@ -103,6 +104,10 @@ class _Sender:
             self._oldest_sequences.setdefault(locks, request.id.sequence)
             if len(self._unsent_values) == 1:
                 self._condition.notify_all()
+
+    def refuse_values(self, error: PermanentError) -> None:
+        with self._condition:
+            self._refusal = error
 
     def flush(self) -> None:
         with self._condition:
@@ -132,7 +137,6 @@ class _Sender:
                 self._writer.record_revision(response.revision)
                 if value := self._sent_values.pop(response.sequence, None):
                     self._handle_response(stream, value, response)
-            stream.is_response_due = bool(self._sent_values)
             self._condition.notify_all()
 
     def on_permanent_error(self, error: PermanentError) -> None:
@@ -160,7 +164,10 @@ class _Sender:
             self._cluster.demote_address(stream.address)
             stream.cancel()
         self._last_refusal = str(error)
-        if isinstance(error, PermanentError):
+        is_final_expiry = error.code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED and (
+            value.locks.has_later_write or value.unresolved_attempt_count > 0
+        )
+        if isinstance(error, PermanentError) or (is_final_expiry and self._latest_values.get(value.locks) is value):
             self._fail_value(value, error)
         elif self._latest_values.get(value.locks) is value:
             self._unsent_values[value.locks] = value
@@ -207,11 +214,13 @@ class _Sender:
         for value in values:
             del self._unsent_values[value.locks]
             # The retry history may have dropped a later write that precedes a new base revision.
-            is_renewable = not value.locks.has_later_write or not value.request.id.base_revision
-            if value.unresolved_attempt_count == 0 and is_renewable:
+            if value.locks.has_later_write:
+                value.request.id.base_revision = (
+                    value.request.id.base_revision or self._writer.get_first_base_revision()
+                )
+            elif value.unresolved_attempt_count == 0:
                 value.request.id.base_revision = self._writer.get_base_revision()
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
-        stream.is_response_due = bool(self._sent_values)
         for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):
             stream.send_request(WriteRequests(requests=batch))

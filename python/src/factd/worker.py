@@ -21,6 +21,8 @@ from factd.v1.work_pb2 import FunctionOffer, Result, ResultKind, WorkerHello
 _TIMER_INTERVAL_S = 0.004
 _MAX_FAILURE_MESSAGE_LENGTH = 2000
 _MAX_CAUSE_COUNT = 8
+# The worker stops if its hung threads outnumber its slots by more than this.
+_MAX_EXTRA_HUNG_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -87,9 +89,11 @@ class Worker(Service):
         self._cluster = Cluster(options)
         self._dispatcher = Dispatcher(hello, slots, self._termination)
         self._streams = StreamSet(self._cluster, "Work", self._dispatcher, to_every_node=True)
-        self._timer_thread = start_thread("worker-timer", self._run_timers)
+        self._max_hung_count = slots + _MAX_EXTRA_HUNG_COUNT
+        self._hung_tasks: set[Task] = set()
+        self._timer_thread = start_thread("worker-timer", self._run_until_stopped)
         for _ in range(slots):
-            start_thread("slot", self._run_slot)
+            self._start_slot()
 
     def close(self) -> None:
         """Return the leases that have not started, and wait up to shutdown_timeout_s for the others."""
@@ -98,10 +102,28 @@ class Worker(Service):
         self._termination.stop_service()
         self._timer_thread.join()
 
+    def _start_slot(self) -> None:
+        start_thread("slot", partial(self._stop_on_error, self._run_slot))
+
+    def _stop_on_error(self, loop: Callable[[], None]) -> None:
+        """A worker that has lost one of its threads must not go on unnoticed."""
+        try:
+            loop()
+        except BaseException as error:
+            self._termination.stop_service(error)
+            self._dispatcher.start_draining()
+
+    def _run_until_stopped(self) -> None:
+        self._stop_on_error(self._run_timers)
+        self._termination.stop_service()
+        self._streams.close()
+        self._cluster.close()
+
     def _run_slot(self) -> None:
         while task := self._dispatcher.take_task():
             if not self._dispatcher.finish_task(task, self._run_function(task)):
                 # The run timed out, so another thread has this slot.
+                self._hung_tasks.discard(task)
                 return
 
     def _run_function(self, task: Task) -> Result:
@@ -128,16 +150,19 @@ class Worker(Service):
                 function = self._functions[task.lease.function_index]
                 if task.has_timed_out(function.timeout_s, now):
                     self._abandon_task(task, function)
-        self._termination.stop_service()
-        self._streams.close()
-        self._cluster.close()
 
     def _abandon_task(self, task: Task, function: Function) -> None:
         """Python cannot interrupt a thread, so the function runs on until it returns or reads an input."""
         message = f"function {function.name!r} exceeded its timeout of {function.timeout_s} s"
-        if self._dispatcher.finish_task(task, Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=message)):
+        # Added first, because the function may return at any moment.
+        self._hung_tasks.add(task)
+        if not self._dispatcher.finish_task(task, Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=message)):
+            self._hung_tasks.discard(task)
+        elif len(self._hung_tasks) > self._max_hung_count:
+            raise RuntimeError(f"{len(self._hung_tasks)} functions have exceeded their timeout, and are still running")
+        else:
             self._failure_log.log_warning(f"{message} for {task.lease.key!r}")
-            start_thread("slot", self._run_slot)
+            self._start_slot()
 
 
 def _describe_failure(error: BaseException) -> str:

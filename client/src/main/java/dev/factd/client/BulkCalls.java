@@ -65,7 +65,7 @@ final class BulkCalls {
 
   CompletableFuture<DefineResponse> defineAll(List<Definition> definitions, long timeoutNanos) {
     for (Definition definition : definitions) {
-      FactdException error = Failures.validateKey(definition.getKey());
+      FactdException error = Failures.validateDefinition(definition);
       if (error == null) {
         error =
             Failures.validateSize(

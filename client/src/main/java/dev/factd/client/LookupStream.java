@@ -25,7 +25,10 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
   private long nextRequestNumber;
 
   LookupStream(LookupPipeline pipeline, NodeConnection node) {
-    super(node, FactdGrpc.getStreamLookupsMethod());
+    super(
+        node,
+        FactdGrpc.getStreamLookupsMethod(),
+        LookupRequest.newBuilder().setIsProbe(true).build());
     this.pipeline = pipeline;
   }
 
@@ -47,6 +50,11 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
       request.addKeys(lookup.key);
     }
     sendRequest(request.build());
+  }
+
+  @Override
+  protected boolean isInUse() {
+    return !attemptsByRequestNumber.isEmpty();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.client.internal.NodeStream;
@@ -19,8 +20,10 @@ import dev.factd.protocol.SubscriptionIdentity;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +40,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Delivers a subscription's notices to a handler, at least once, on the consumer's own thread.
  *
- * <p>The I/O thread owns the streams. The queue between the two threads is bounded by the server,
- * which pauses a shard at 4 MiB unacknowledged, and a stream's batches are dropped when it ends.
+ * <p>The I/O thread owns the streams. It stops reading them while the queue between the two threads
+ * is full. A stream's batches are dropped when it ends.
  */
 public final class NoticeConsumer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NoticeConsumer.class);
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The window of a shard is no bound: it starts again whenever the shard returns to a stream. */
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final long SCAN_RETRY_DELAY_MILLIS = 100;
 
   private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
 
@@ -54,6 +63,7 @@ public final class NoticeConsumer implements AutoCloseable {
   private final NoticeHandler handler;
   private final StreamSet<ConsumeStream> streams;
   private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean isAcknowledgementQueued = new AtomicBoolean();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread thread;
@@ -77,6 +87,9 @@ public final class NoticeConsumer implements AutoCloseable {
     FactdException error =
         Failures.validateSize(
             "subscription name", subscription.getBytes(UTF_8).length, Limits.MAX_KEY_BYTES);
+    if (error == null) {
+      error = Failures.validateText("subscription name", subscription);
+    }
     if (error != null) {
       throw error;
     }
@@ -92,7 +105,10 @@ public final class NoticeConsumer implements AutoCloseable {
     streams =
         new StreamSet<>(
             cluster, ConsumeStream::new, status -> stopConsumer(FactdException.fromStatus(status)));
-    thread = new Thread(() -> runConsumer(initialSteps), "factd-consumer-" + subscription);
+    thread =
+        new Thread(
+            () -> runConsumer(initialSteps),
+            "factd-consumer-" + replaceControlCharacters(subscription));
     thread.setDaemon(false);
   }
 
@@ -152,12 +168,13 @@ public final class NoticeConsumer implements AutoCloseable {
       if (!cluster.execute(streams::start)) {
         throw Failures.createClosed();
       }
-      while (!isStopping && initialSteps.hasNext()) {
+      while (hasNextStep(initialSteps)) {
         initialSteps.next().run();
       }
       while (!isStopping) {
         Delivery delivery = deliveries.take();
-        // The removal of an ended stream's batches is not atomic, so this one may follow a gap.
+        releaseBytes(delivery);
+        // The next stream repeats the batches of one that has ended.
         if (delivery.stream() != null && delivery.stream().isOpen() && !isStopping) {
           deliverBatch(delivery.batch());
         }
@@ -174,6 +191,32 @@ public final class NoticeConsumer implements AutoCloseable {
     if (!isQueued) {
       completeTermination();
     }
+  }
+
+  /** Repeats a page of the scan until the cluster answers. Returns false if the consumer stops. */
+  private boolean hasNextStep(Iterator<Runnable> steps) throws InterruptedException {
+    while (!isStopping) {
+      try {
+        return steps.hasNext();
+      } catch (RetryableException e) {
+        Thread.sleep(SCAN_RETRY_DELAY_MILLIS);
+      }
+    }
+    return false;
+  }
+
+  /** Call it once for each delivery that leaves the queue. */
+  private void releaseBytes(Delivery delivery) {
+    long byteCount = delivery.batch().getSerializedSize();
+    long remainingBytes = queuedBytes.addAndGet(-byteCount);
+    if (remainingBytes < MAX_QUEUED_BYTES && remainingBytes + byteCount >= MAX_QUEUED_BYTES) {
+      cluster.execute(() -> streams.getStreams().forEach(NodeStream::resumeReading));
+    }
+  }
+
+  /** The node logs this text for an HTTP stream, whose caller chooses the subscription's name. */
+  private static String replaceControlCharacters(Object text) {
+    return CharMatcher.javaIsoControl().replaceFrom(text.toString(), '?');
   }
 
   private void deliverBatch(NoticeBatch batch) throws Exception {
@@ -220,8 +263,8 @@ public final class NoticeConsumer implements AutoCloseable {
     } else {
       LOGGER.warn(
           "The consumer of subscription '{}' stopped: {}",
-          hello.getSubscription(),
-          cause.toString());
+          replaceControlCharacters(hello.getSubscription()),
+          replaceControlCharacters(cause));
       termination.completeExceptionally(cause);
     }
   }
@@ -232,7 +275,8 @@ public final class NoticeConsumer implements AutoCloseable {
     private final Map<Integer, Long> sentVersions = new HashMap<>();
 
     ConsumeStream(NodeConnection node) {
-      super(node, FactdGrpc.getConsumeMethod());
+      super(
+          node, FactdGrpc.getConsumeMethod(), ConsumeRequest.newBuilder().setIsProbe(true).build());
       sendRequest(ConsumeRequest.newBuilder().setHello(hello).build());
     }
 
@@ -254,6 +298,11 @@ public final class NoticeConsumer implements AutoCloseable {
     }
 
     @Override
+    protected boolean hasRoom() {
+      return queuedBytes.get() < MAX_QUEUED_BYTES;
+    }
+
+    @Override
     protected void onResponse(ConsumeResponse response) {
       response.getSubscriptionsList().forEach(NoticeConsumer.this::checkIdentity);
       for (NoticeBatch batch : response.getBatchesList()) {
@@ -262,13 +311,22 @@ public final class NoticeConsumer implements AutoCloseable {
           // The node leads the shard again, and has restarted from the durable cursor.
           sentVersions.remove(batch.getShard());
         }
+        queuedBytes.addAndGet(batch.getSerializedSize());
         deliveries.add(new Delivery(this, batch));
       }
     }
 
     @Override
     protected void onEnd(Status status) {
-      deliveries.removeIf(delivery -> equals(delivery.stream()));
+      List<Delivery> queued = new ArrayList<>();
+      deliveries.drainTo(queued);
+      for (Delivery delivery : queued) {
+        if (equals(delivery.stream())) {
+          releaseBytes(delivery);
+        } else {
+          deliveries.add(delivery);
+        }
+      }
       streams.removeStream(this, status);
     }
   }

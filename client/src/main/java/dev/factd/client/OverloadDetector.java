@@ -16,6 +16,7 @@ final class OverloadDetector {
 
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private volatile long answerNanos;
   private long dequeueNanos;
   private long overloadEndNanos;
 
@@ -23,8 +24,21 @@ final class OverloadDetector {
   private long congestedNanos;
 
   OverloadDetector(long nowNanos) {
+    answerNanos = nowNanos - SendWindow.STALL_NANOS;
     dequeueNanos = nowNanos;
     overloadEndNanos = nowNanos;
+  }
+
+  /** Unlike the other methods, it needs no lock. */
+  void recordAnswer(long nowNanos) {
+    if (answerNanos != nowNanos) {
+      answerNanos = nowNanos;
+    }
+  }
+
+  /** The queue also moves during an outage, whenever the send window reopens. */
+  private boolean isClusterAnswering(long nowNanos) {
+    return nowNanos - answerNanos < SendWindow.STALL_NANOS;
   }
 
   void recordDequeue(long delayNanos, long nowNanos) {
@@ -34,7 +48,8 @@ final class OverloadDetector {
       congestedNanos = 0;
       return;
     }
-    congestedNanos += gapNanos < SendWindow.STALL_NANOS ? gapNanos : 0;
+    congestedNanos +=
+        gapNanos < SendWindow.STALL_NANOS && isClusterAnswering(nowNanos) ? gapNanos : 0;
     if (Math.min(delayNanos, congestedNanos) > MAX_BURST_NANOS) {
       overloadEndNanos = nowNanos + MAX_BURST_NANOS;
     }
@@ -49,7 +64,10 @@ final class OverloadDetector {
 
   /** Returns whether to refuse a new call while the oldest unsent one has {@code delayNanos}. */
   boolean shedCall(long delayNanos, long nowNanos) {
-    boolean isExcess = nowNanos - overloadEndNanos < 0 && delayNanos > TARGET_DELAY_NANOS;
+    boolean isExcess =
+        nowNanos - overloadEndNanos < 0
+            && delayNanos > TARGET_DELAY_NANOS
+            && isClusterAnswering(nowNanos);
     if (isExcess) {
       overloadEndNanos = nowNanos + MAX_BURST_NANOS;
     }

@@ -1,14 +1,16 @@
 package dev.factd.client;
 
-import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
-/** Iterates over a scan, and blocks for each page. One thread at a time may use it. */
-final class PageIterator<T> extends AbstractIterator<T> {
+/**
+ * Iterates over a scan, and blocks for each page. After a page has failed, the next call reads it
+ * again. One thread at a time may use it.
+ */
+final class PageIterator<T> implements Iterator<T> {
   record Page<T>(List<T> items, long nextCursor) {}
 
   private final LongFunction<Page<T>> pageReader;
@@ -21,13 +23,21 @@ final class PageIterator<T> extends AbstractIterator<T> {
   }
 
   @Override
-  protected @Nullable T computeNext() {
+  public boolean hasNext() {
     while (!items.hasNext() && !isLastPage) {
       Page<T> page = pageReader.apply(cursor);
       items = page.items().iterator();
       cursor = page.nextCursor();
       isLastPage = cursor == 0;
     }
-    return items.hasNext() ? items.next() : endOfData();
+    return items.hasNext();
+  }
+
+  @Override
+  public T next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    return items.next();
   }
 }

@@ -119,7 +119,8 @@ final class PendingCalls<R, C extends Call<R>> {
   }
 
   /** Returns false if the call was already finished. */
-  boolean completeCall(Batch<C> batch, C call, R result) {
+  boolean completeCall(Batch<C> batch, C call, R result, long nowNanos) {
+    overload.recordAnswer(nowNanos);
     if (call.markFinished() == Call.FINISHED) {
       return false;
     }

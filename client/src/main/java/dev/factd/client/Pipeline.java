@@ -181,7 +181,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     window.recordAnswer(attempt.windowOffset, nowNanos);
     resumeSending();
     C call = takeCall(attempt, index);
-    if (call != null && pendingCalls.completeCall(attempt.batch, call, result)) {
+    if (call != null && pendingCalls.completeCall(attempt.batch, call, result, nowNanos)) {
       budget.recordAnswer(attempt.history.attemptCount() > 0);
     }
   }

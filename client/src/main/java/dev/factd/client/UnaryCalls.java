@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import com.google.protobuf.Message;
 import dev.factd.client.internal.Statuses;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Limits;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -48,6 +49,10 @@ final class UnaryCalls {
     <R> CompletableFuture<R> submitCall(Message request, UnaryCall call, long timeoutNanos) {
       FactdException error =
           Failures.validateSize("request", request.getSerializedSize(), MAX_UNARY_REQUEST_BYTES);
+      // BulkCalls has checked the texts of definitions.
+      if (error == null && !(request instanceof DefineRequest)) {
+        error = Failures.validateTexts(request);
+      }
       if (error != null) {
         call.releaseLocks();
         return CompletableFuture.failedFuture(error);

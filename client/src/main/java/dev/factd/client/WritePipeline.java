@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import com.google.common.collect.Iterables;
 import dev.factd.client.internal.NodeConnection;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Topology;
@@ -136,6 +137,11 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private static @Nullable FactdException validateWrite(PendingWrite write) {
     FactdException error =
         Failures.validateSize("write", write.byteCount + ID_BYTES, Limits.MAX_REQUEST_BYTES);
+    if (error == null
+        && (!write.conditionKeys.isEmpty()
+            || write.request.getChangesList().stream().anyMatch(Change::hasRedefineFact))) {
+      error = Failures.validateTexts(write.request); // Other changes have no text but their key.
+    }
     // An empty hold policy prefix is valid, and the server rejects other empty keys.
     return error != null
         ? error

@@ -29,7 +29,10 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   private boolean hasResponded;
 
   WriteStream(WritePipeline pipeline, NodeConnection node) {
-    super(node, FactdGrpc.getStreamWritesMethod());
+    super(
+        node,
+        FactdGrpc.getStreamWritesMethod(),
+        WriteRequests.newBuilder().setIsProbe(true).build());
     this.pipeline = pipeline;
   }
 
@@ -53,6 +56,11 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
     }
     attempt.closeListener = () -> removeUnansweredWrites(attempt, sequences);
+  }
+
+  @Override
+  protected boolean isInUse() {
+    return !writesBySequence.isEmpty();
   }
 
   @Override

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.InputKey;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.WriteRequest;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -186,5 +189,36 @@ class FactdClientTest extends ClientTestBase {
     assertThatThrownBy(
             () -> connectClient(cluster.getOptions(0).withCaFile(directory.resolve("absent.pem"))))
         .hasMessageContaining("cannot read caFile");
+  }
+
+  /** Protocol Buffers would send '?' in its place, which is another name. */
+  @Test
+  void unpairedSurrogateIsRejectedInEveryName() {
+    String name = "name\uD800";
+    FactdClient client = connectClient().withTimeout(Duration.ofSeconds(5));
+    Definition definition = Definition.newBuilder().setKey("key").build();
+    WriteRequest.Builder write =
+        WriteRequest.newBuilder().addConditions(Condition.newBuilder().setKey(name));
+
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> client.write(write.build()),
+            () -> client.define(definition.toBuilder().setFunction(name).build()),
+            () ->
+                client.define(
+                    definition.toBuilder()
+                        .addInputHints(InputKey.newBuilder().setKey(name))
+                        .build()),
+            () -> client.redefine(definition.toBuilder().setFunction(name).build()),
+            () -> client.subscribe(name, ""),
+            () -> client.subscribe("name", name),
+            () -> client.unsubscribe(name),
+            () -> client.consume(name, batch -> {}),
+            () -> client.scanEvidence(name).next(),
+            () -> client.listDependents(name).next())) {
+      assertThatThrownBy(call::run)
+          .isInstanceOf(PermanentException.class)
+          .hasMessageContaining("not valid Unicode");
+    }
   }
 }

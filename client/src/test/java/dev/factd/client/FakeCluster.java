@@ -51,10 +51,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 
 /** gRPC servers on loopback whose responses a test scripts. Every node replicates the one shard. */
 public final class FakeCluster implements AutoCloseable {
   private static final Context.Key<Integer> SERVING_ID = Context.key("serving-id");
+  private static final Context.Key<Integer> RECEIVING_ID = Context.key("receiving-id");
 
   public final FakeEndpoint<LookupRequest, LookupResponse> lookups = new FakeEndpoint<>();
   public final FakeEndpoint<WriteRequests, WriteResponses> writes = new FakeEndpoint<>();
@@ -177,7 +179,10 @@ public final class FakeCluster implements AutoCloseable {
           return new ServerCall.Listener<>() {};
         }
         return Contexts.interceptCall(
-            Context.current().withValue(SERVING_ID, servingId), addEpoch(call), headers, next);
+            Context.current().withValues(SERVING_ID, servingId, RECEIVING_ID, nodeId),
+            addEpoch(call),
+            headers,
+            next);
       }
       return new ServerCall.Listener<>() {};
     }
@@ -272,22 +277,39 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> responses) {
-      return lookups.openStream(SERVING_ID.get(), responses);
+      return openStream(
+          lookups, responses, LookupRequest::getIsProbe, LookupResponse.getDefaultInstance());
     }
 
     @Override
     public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> responses) {
-      return writes.openStream(SERVING_ID.get(), responses);
+      return openStream(
+          writes, responses, WriteRequests::getIsProbe, WriteResponses.getDefaultInstance());
     }
 
     @Override
     public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> responses) {
-      return work.openStream(SERVING_ID.get(), responses);
+      return openStream(
+          work, responses, WorkRequest::getIsProbe, WorkResponse.getDefaultInstance());
     }
 
     @Override
     public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> responses) {
-      return consumers.openStream(SERVING_ID.get(), responses);
+      return openStream(
+          consumers, responses, ConsumeRequest::getIsProbe, ConsumeResponse.getDefaultInstance());
+    }
+
+    private <Q, R> StreamObserver<Q> openStream(
+        FakeEndpoint<Q, R> endpoint,
+        StreamObserver<R> responses,
+        Predicate<Q> isProbe,
+        R emptyResponse) {
+      int receivingId = RECEIVING_ID.get();
+      return endpoint.openStream(
+          SERVING_ID.get(),
+          responses,
+          isProbe,
+          () -> unreachableIds.contains(receivingId) ? null : emptyResponse);
     }
 
     private <Q, R> void callUnary(

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One streaming method of a {@link FakeCluster}. It queues requests, or passes them to a handler.
@@ -55,12 +57,23 @@ public final class FakeEndpoint<Q, R> {
   }
 
   StreamObserver<Q> openStream(int nodeId, StreamObserver<R> responses) {
+    return openStream(nodeId, responses, request -> false, () -> null);
+  }
+
+  /** {@code probeResponder} returns the response to a probe, or null for none. */
+  StreamObserver<Q> openStream(
+      int nodeId, StreamObserver<R> responses, Predicate<Q> isProbe, Supplier<R> probeResponder) {
     // With a cancellation handler, a response to a cancelled stream is ignored and does not throw.
     ((ServerCallStreamObserver<R>) responses).setOnCancelHandler(() -> {});
     return new StreamObserver<>() {
       @Override
       public void onNext(Q request) {
-        handler.accept(new Exchange<>(nodeId, request, responses));
+        Exchange<Q, R> exchange = new Exchange<>(nodeId, request, responses);
+        if (!isProbe.test(request)) {
+          handler.accept(exchange);
+        } else {
+          Optional.ofNullable(probeResponder.get()).ifPresent(exchange::respond);
+        }
       }
 
       @Override

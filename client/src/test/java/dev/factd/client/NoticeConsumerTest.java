@@ -12,6 +12,7 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeResponse;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -209,5 +210,28 @@ class NoticeConsumerTest extends ClientTestBase {
     assertThat(takeAcknowledgedVersion()).isEqualTo(4);
     consumer.close();
     assertThat(versions).containsExactly(0L, 1L, 3L, 4L);
+  }
+
+  @Test
+  void scanContinuesAfterItsPageHasTimedOut() throws Exception {
+    cluster.subscribes.setHandler(
+        exchange -> completeCall(exchange, SubscribeResponse.getDefaultInstance()));
+    FactdClient client = connectToSingleNode();
+    // Longer than any call that a fake node answers at once.
+    Duration timeout = Duration.ofSeconds(5);
+    client.subscribe("name", "");
+    try (NoticeConsumer consumer =
+        client
+            .withTimeout(timeout)
+            .consumeFromCurrentState("name", "", fact -> versions.add(7L), this::recordVersions)) {
+      cluster.scans.takeExchange();
+
+      completeCall(
+          cluster.scans.takeExchange(),
+          ScanFactsResponse.newBuilder().addFacts(ScannedFact.getDefaultInstance()).build());
+
+      assertThat(versions.take()).isEqualTo(7);
+      assertThat(consumer.getTermination()).isNotDone();
+    }
   }
 }

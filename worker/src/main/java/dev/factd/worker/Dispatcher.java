@@ -273,6 +273,9 @@ final class Dispatcher {
     if (isDraining && leases.isEmpty()) {
       stop(null);
     }
+    if (slots.getFailure() != null) {
+      stop(slots.getFailure());
+    }
     if (leases.isStopped()) {
       return false;
     }
@@ -314,7 +317,7 @@ final class Dispatcher {
     }
   }
 
-  private void stop(@Nullable FactdException failure) {
+  private void stop(@Nullable RuntimeException failure) {
     if (leases.isStopped()) {
       return;
     }

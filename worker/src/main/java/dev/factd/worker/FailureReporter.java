@@ -21,6 +21,17 @@ final class FailureReporter {
 
   /** Returns {@code error} with its chain of causes. Logs at most one stack trace in 5 s. */
   static String reportFailure(String key, Throwable error) {
+    try {
+      return logAndDescribe(key, error);
+    } catch (Throwable descriptionError) {
+      // The methods of the exception are the user's code too.
+      return error.getClass().getName()
+          + ", whose description threw "
+          + descriptionError.getClass().getName();
+    }
+  }
+
+  private static String logAndDescribe(String key, Throwable error) {
     if (LOG_RATE.tryAcquire()) {
       LOGGER.warn(
           "The function of key '{}' failed; {} earlier failures were not logged",

@@ -1,8 +1,8 @@
 package dev.factd.worker;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -20,13 +20,17 @@ final class SlotPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotPool.class);
   private static final long INTERRUPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The pool fails if its hung threads outnumber its slots by more than this. */
+  private static final int MAX_EXTRA_HUNG_COUNT = 256;
+
   private final TaskQueue queue;
   private final int slotCount;
   private final ThreadFactory threadFactory;
   private final Consumer<Task> runner;
   private final List<Slot> slots = new CopyOnWriteArrayList<>();
   // The keys of the functions that have lost their slots and are still running.
-  private final Set<String> hungKeys = ConcurrentHashMap.newKeySet();
+  private final Multiset<String> hungKeys = ConcurrentHashMultiset.create();
+  private volatile @Nullable IllegalStateException failure;
   private volatile boolean isStopped;
 
   private final class Slot {
@@ -45,6 +49,9 @@ final class SlotPool {
           hasSlot = finishTask(next);
         } catch (InterruptedException e) {
           // The pool has stopped, or the last function left the interrupt flag set.
+        } catch (Throwable error) {
+          failure = new IllegalStateException("the thread of a slot has failed", error);
+          hasSlot = false;
         }
       }
       slots.remove(this);
@@ -75,12 +82,11 @@ final class SlotPool {
       if (interruptedNanos == 0) {
         interruptedNanos = nowNanos;
         thread.interrupt();
-      } else if (nowNanos - interruptedNanos > INTERRUPT_TIMEOUT_NANOS
-          && hungKeys.size() < slotCount
-          && hungKeys.add(key)) {
+      } else if (nowNanos - interruptedNanos > INTERRUPT_TIMEOUT_NANOS) {
         LOGGER.warn("The function of key '{}' ignores the interrupt at its timeout", key);
         isReplaced = true;
-        startSlots(1);
+        hungKeys.add(key);
+        replaceSlot();
       }
     }
   }
@@ -98,6 +104,26 @@ final class SlotPool {
 
   void start() {
     startSlots(slotCount);
+  }
+
+  /** Returns why the pool can no longer keep all its slots, or null. */
+  @Nullable IllegalStateException getFailure() {
+    return failure;
+  }
+
+  private void replaceSlot() {
+    if (hungKeys.size() > slotCount + MAX_EXTRA_HUNG_COUNT) {
+      failure =
+          new IllegalStateException(
+              hungKeys.size()
+                  + " functions have ignored the interrupt at their timeout, and are still running");
+      return;
+    }
+    try {
+      startSlots(1);
+    } catch (RuntimeException | OutOfMemoryError error) {
+      failure = new IllegalStateException("cannot start the thread of a slot", error);
+    }
   }
 
   private void startSlots(int count) {

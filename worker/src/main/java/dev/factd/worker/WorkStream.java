@@ -44,7 +44,7 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   private long progressNanos;
 
   WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int slotCount) {
-    super(node, FactdGrpc.getWorkMethod());
+    super(node, FactdGrpc.getWorkMethod(), WorkRequest.newBuilder().setIsProbe(true).build());
     this.dispatcher = dispatcher;
     unsentRequest.setHello(hello).setSlotCount(slotCount);
     sendMessage();

@@ -561,6 +561,53 @@ class WorkerTest {
         .endsWith("no quote; caused by java.lang.NumberFormatException: N/A");
   }
 
+  @Test
+  void exceptionThatCannotBeDescribedFailsOnlyItsFact() throws Exception {
+    startWorker(
+        1,
+        context -> {
+          throw new IllegalStateException() {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public String getMessage() {
+              throw new UnsupportedOperationException();
+            }
+          };
+        });
+    for (int counter = 1; counter <= 2; counter++) {
+      grantLease(1, counter);
+      assertThat(getResult(takeResults()).getFailureMessage())
+          .endsWith("threw java.lang.UnsupportedOperationException");
+    }
+  }
+
+  /** The first 300 runs take every slot, and the next 300 exceed the limit of hung threads. */
+  @Test
+  void everyHungFunctionLosesItsSlotUntilTheWorkerFails() throws Exception {
+    FactFunction function =
+        context -> {
+          Uninterruptibles.awaitUninterruptibly(finishGate);
+          return VALUE;
+        };
+    startWorker(registerWithShortTimeout(function).slots(300), context -> VALUE);
+    cluster.work.setHandler(exchange -> {});
+
+    // The worker releases the leases that find no free slot.
+    for (int counter = 1; !worker.getTermination().isDone(); counter++) {
+      try {
+        grantLease(1, counter);
+      } catch (IllegalStateException e) {
+        break; // The worker has closed the stream.
+      }
+      Thread.sleep(1);
+    }
+    stream = null;
+
+    assertThatThrownBy(worker.getTermination()::join)
+        .hasMessageContaining("have ignored the interrupt");
+  }
+
   private Worker.Builder registerWithShortTimeout(FactFunction function) {
     return Worker.builder(cluster.getOptions(0))
         .slots(1)

@@ -6,7 +6,6 @@ import com.google.common.net.HostAndPort;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientInterceptor;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -18,11 +17,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
@@ -45,30 +46,44 @@ public final class ChannelFactory {
   }
 
   /**
-   * Blocks until the host name is in the JVM's cache, unless a proxy resolves it. gRPC logs a stack
+   * Returns the addresses of the host, or none if a proxy resolves it. It blocks. gRPC logs a stack
    * trace for each unknown name, and those are normal behind a port forward.
    */
-  static void resolveHost(String address) {
+  static List<InetAddress> resolveHost(String address) {
     ProxySelector proxies = ProxySelector.getDefault();
     try {
       if (proxies == null
           || proxies.select(URI.create("https://" + address)).contains(Proxy.NO_PROXY)) {
-        InetAddress.getAllByName(HostAndPort.fromString(address).getHost());
+        return List.of(InetAddress.getAllByName(HostAndPort.fromString(address).getHost()));
       }
+      return List.of();
     } catch (UnknownHostException e) {
       throw new UncheckedIOException("cannot resolve the host name", e);
     }
   }
 
-  public ManagedChannel createChannel(String address, ClientInterceptor... interceptors) {
-    return createBuilder(address).intercept(interceptors).build();
+  public ManagedChannel createChannel(String address) {
+    return createBuilder(address).build();
   }
 
   /** Reads the CA file again, so that each new channel trusts the current authorities. */
   public NettyChannelBuilder createBuilder(String address) {
     HostAndPort hostAndPort = HostAndPort.fromString(address);
-    return NettyChannelBuilder.forAddress(
-            hostAndPort.getHost(), hostAndPort.getPort(), readCredentials())
+    return configureBuilder(
+        NettyChannelBuilder.forAddress(
+            hostAndPort.getHost(), hostAndPort.getPort(), readCredentials()));
+  }
+
+  /** Connects to one of the host's addresses. The certificate must still name the host. */
+  NettyChannelBuilder createBuilder(String address, InetAddress hostAddress) {
+    InetSocketAddress target =
+        new InetSocketAddress(hostAddress, HostAndPort.fromString(address).getPort());
+    return configureBuilder(NettyChannelBuilder.forAddress(target, readCredentials()))
+        .overrideAuthority(address);
+  }
+
+  private NettyChannelBuilder configureBuilder(NettyChannelBuilder builder) {
+    return builder
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.

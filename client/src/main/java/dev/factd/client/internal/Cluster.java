@@ -396,7 +396,12 @@ public final class Cluster {
     schedule(this::tick, TICK_INTERVAL.toNanos());
     long nowNanos = System.nanoTime();
     getEndpoints().forEach(Endpoint::tick);
-    if (listeners.stream().anyMatch(Listener::needsEveryNode)) {
+    nodesById.values().forEach(NodeConnection::checkStreams);
+    boolean needsEveryNode = listeners.stream().anyMatch(Listener::needsEveryNode);
+    boolean isIsolated = isIsolated(needsEveryNode);
+    getEndpoints()
+        .forEach(endpoint -> endpoint.checkIsolation(isIsolated && isLoadBalancer(endpoint)));
+    if (needsEveryNode) {
       members.forEach(NodeConnection::maintainRoute);
       refreshTopology(); // A new member needs a stream before it leads a shard.
     } else if (isReceivingOlderTopologies
@@ -405,6 +410,21 @@ public final class Cluster {
       refreshTopology();
     }
     selector.measureNodes(nowNanos);
+  }
+
+  /** Returns whether the nodes that this client reaches seem to be cut off from the others. */
+  private boolean isIsolated(boolean needsEveryNode) {
+    return (needsEveryNode
+            && 2 * members.stream().filter(NodeConnection::isConnected).count() < members.size())
+        || members.stream().noneMatch(node -> node.isDirect() && node.getHealth().isResponsive());
+  }
+
+  /** Returns whether the endpoint is the only route to its node, and may lead to others too. */
+  private boolean isLoadBalancer(Endpoint endpoint) {
+    return !settings.isPinned()
+        && hasTopology()
+        && !addressesByMemberId.containsValue(endpoint.getAddress())
+        && endpoint.equals(findDirectEndpoint(endpoint.getNodeId()));
   }
 
   /** The quiet period lets the channels finish closing. */

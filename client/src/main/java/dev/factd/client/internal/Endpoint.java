@@ -10,14 +10,19 @@ import dev.factd.protocol.Topology;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -30,11 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  /** A connection that ignores a poll for this many ticks is considered half-open. */
-  private static final int MIN_TIMEOUT_TICK_COUNT = 30;
-
-  private static final int MAX_TIMEOUT_TICK_COUNT = 8 * MIN_TIMEOUT_TICK_COUNT;
 
   private final Cluster cluster;
   private final ChannelFactory channelFactory;
@@ -60,11 +60,19 @@ final class Endpoint {
   private int connectedTickCount;
   private int unansweredTickCount;
 
+  /** An established connection that ignores a poll for this long is considered half-open. */
+  private final TickTimeout pollTimeout = new TickTimeout();
+
+  private final TickTimeout isolationTimeout = new TickTimeout();
+  private int isolatedTickCount;
+
   /**
-   * Doubles with each timeout of an established connection. Otherwise the reconnections of many
-   * clients would keep a slow node overloaded. See journal/failover.md.
+   * gRPC waits for ever at the first address of a host name that accepts a connection. So after a
+   * timeout, each attempt takes the next address, until one connects.
    */
-  private int timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
+  private boolean isRotatingAddresses;
+
+  private int addressIndex;
 
   Endpoint(Cluster cluster, ChannelFactory channelFactory, String address) {
     this.cluster = cluster;
@@ -111,6 +119,26 @@ final class Endpoint {
     unansweredTickCount = 0;
   }
 
+  /** Counts every received part of a large response as progress, and runs {@code listener}. */
+  CallOptions createCallOptions(Runnable listener) {
+    ClientStreamTracer tracer =
+        new ClientStreamTracer() {
+          @Override
+          public void inboundWireSize(long byteCount) {
+            recordResponse();
+            listener.run();
+          }
+        };
+    return CallOptions.DEFAULT.withStreamTracerFactory(
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return tracer;
+          }
+        });
+  }
+
   /** Returns a channel whose calls node {@code targetId} serves. Call it only while connected. */
   Channel getChannelTo(int targetId) {
     Metadata headers = new Metadata();
@@ -135,7 +163,7 @@ final class Endpoint {
       cluster.execute(() -> callback.accept(null, status));
     } else {
       CallOptions options =
-          CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+          createCallOptions(() -> {}).withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
       startCall(getChannelTo(targetId), method, options, request, callback);
     }
   }
@@ -146,8 +174,9 @@ final class Endpoint {
    */
   void connect() {
     channelCreation =
-        CompletableFuture.runAsync(() -> ChannelFactory.resolveHost(address), Timers.TASK_EXECUTOR)
-            .thenRunAsync(this::createChannel, cluster::execute)
+        CompletableFuture.supplyAsync(
+                () -> ChannelFactory.resolveHost(address), Timers.TASK_EXECUTOR)
+            .thenAcceptAsync(this::createChannel, cluster::execute)
             .exceptionallyAsync(
                 error -> {
                   Throwable cause = requireNonNull(error.getCause());
@@ -167,10 +196,12 @@ final class Endpoint {
       return;
     }
     isPolling = true;
+    // Behind a load balancer, one poll can hang while other calls keep the connection alive.
+    Duration timeout = Cluster.TICK_INTERVAL.multipliedBy(2L * pollTimeout.getTickCount());
     startCall(
         polledChannel,
         FactdGrpc.getGetTopologyMethod(),
-        CallOptions.DEFAULT,
+        CallOptions.DEFAULT.withDeadlineAfter(timeout),
         GetTopologyRequest.getDefaultInstance(),
         (topology, status) -> {
           if (polledChannel.equals(channel)) {
@@ -182,19 +213,35 @@ final class Endpoint {
   /** Timeouts count ticks, so that a pause of this process does not expire them. */
   void tick() {
     silentTickCount++;
-    if (isConnected && ++connectedTickCount > 2 * MAX_TIMEOUT_TICK_COUNT && !isPolling) {
-      timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
+    pollTimeout.tick();
+    if (isConnected) {
+      connectedTickCount++;
     }
     if (!isPolling) {
       return;
     }
     boolean isEstablished = requireNonNull(channel).getState(false) == ConnectivityState.READY;
-    if (++unansweredTickCount > (isEstablished ? timeoutTickCount : MIN_TIMEOUT_TICK_COUNT)) {
+    if (++unansweredTickCount
+        > (isEstablished ? pollTimeout.getTickCount() : TickTimeout.MIN_TICK_COUNT)) {
       if (isEstablished) {
-        timeoutTickCount = Math.min(2 * timeoutTickCount, MAX_TIMEOUT_TICK_COUNT);
+        pollTimeout.recordExpiry();
       }
+      isRotatingAddresses = true;
       long seconds = Cluster.TICK_INTERVAL.multipliedBy(unansweredTickCount).toSeconds();
       disconnect(Status.UNAVAILABLE.withDescription("no response for " + seconds + " s"));
+    }
+  }
+
+  /**
+   * Reconnects if the node here has long been cut off from its cluster, since a load balancer then
+   * chooses another. Call it at each tick.
+   */
+  void checkIsolation(boolean isIsolated) {
+    isolationTimeout.tick();
+    isolatedTickCount = isIsolated && isConnected ? isolatedTickCount + 1 : 0;
+    if (isolatedTickCount > isolationTimeout.getTickCount()) {
+      isolationTimeout.recordExpiry();
+      disconnect(Status.UNAVAILABLE.withDescription("the node reaches no majority"));
     }
   }
 
@@ -208,9 +255,14 @@ final class Endpoint {
     disconnect(Status.UNAVAILABLE.withDescription("the connection was closed"));
   }
 
-  private void createChannel() {
+  private void createChannel(List<InetAddress> hostAddresses) {
     if (!isClosed) {
-      channel = channelFactory.createChannel(address, cluster.getIdentity());
+      NettyChannelBuilder builder =
+          isRotatingAddresses && hostAddresses.size() > 1
+              ? channelFactory.createBuilder(
+                  address, hostAddresses.get(Math.floorMod(++addressIndex, hostAddresses.size())))
+              : channelFactory.createBuilder(address);
+      channel = builder.intercept(cluster.getIdentity()).build();
       pollTopology();
     }
   }
@@ -264,6 +316,7 @@ final class Endpoint {
           });
     }
     isConnected = true;
+    isRotatingAddresses = false;
     failure = null;
     nodeId = answeringId;
   }

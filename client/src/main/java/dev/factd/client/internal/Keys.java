@@ -8,14 +8,24 @@ import org.jspecify.annotations.Nullable;
 public final class Keys {
   private Keys() {}
 
+  /** Returns why Protocol Buffers would encode {@code text} as another one, or null. */
+  public static @Nullable String findUnicodeError(String subject, String text) {
+    try {
+      var unused = Utf8.encodedLength(text);
+      return null;
+    } catch (IllegalArgumentException e) {
+      // It encodes an unpaired surrogate as '?'.
+      return subject + " is not valid Unicode: " + e.getMessage();
+    }
+  }
+
   /** Returns why {@code key} is invalid, or null if it is valid. */
   public static @Nullable String findError(String key) {
     int byteCount;
     try {
       byteCount = Utf8.encodedLength(key);
     } catch (IllegalArgumentException e) {
-      // Protocol Buffers would encode the surrogate as '?', which names another key.
-      return "key is not valid Unicode: " + e.getMessage();
+      return findUnicodeError("key", key);
     }
     return byteCount > 0 && byteCount <= Limits.MAX_KEY_BYTES
         ? null

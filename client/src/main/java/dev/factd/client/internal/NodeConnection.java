@@ -44,6 +44,7 @@ public final class NodeConnection {
   private final int id;
   private final NodeHealth health;
   private final Set<NodeStream<?, ?>> streams = new HashSet<>();
+  private final TickTimeout streamTimeout = new TickTimeout();
   private @Nullable Endpoint route;
   private int silentTickCount;
   private boolean hasConnected;
@@ -139,6 +140,18 @@ public final class NodeConnection {
 
   void removeStream(NodeStream<?, ?> stream) {
     streams.remove(stream);
+  }
+
+  /** Cancels the streams that have stopped making progress. Call it at each tick. */
+  void checkStreams() {
+    streamTimeout.tick();
+    boolean hasExpired = false;
+    for (NodeStream<?, ?> stream : streams) {
+      hasExpired |= stream.checkProgress(streamTimeout.getTickCount());
+    }
+    if (hasExpired) {
+      streamTimeout.recordExpiry();
+    }
   }
 
   /** Replaces a missing, disconnected or refusing route with the best direct one. */

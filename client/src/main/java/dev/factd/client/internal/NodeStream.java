@@ -1,36 +1,59 @@
 package dev.factd.client.internal;
 
-import io.grpc.CallOptions;
+import com.google.protobuf.Message;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 
-/** A bidirectional stream to one node. I/O thread only. */
-public abstract class NodeStream<Q, R> {
+/**
+ * A bidirectional stream to one node. It is cancelled when it stops making progress, which unary
+ * probes cannot tell: a load balancer may send them to another node. I/O thread only.
+ */
+public abstract class NodeStream<Q, R extends Message> {
   /** A message that is assembled from smaller items is sent once it reaches this size. */
   public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
+  private static final int PROBE_TICK_COUNT = 5;
+
+  /** While gRPC still holds unsent requests, the stream's timeout is this many times as long. */
+  private static final int UPLOAD_TIMEOUT_FACTOR = 4;
+
   private final NodeConnection node;
+  private final Q probe;
   private final String address;
   private final ClientCall<Q, R> call;
+  private int silentTickCount;
+  private int uploadTickCount;
+
+  /** The responses that were not followed by a request for the next. */
+  private int withheldCount;
+
   private boolean isWritable = true;
   private volatile boolean isOpen = true;
 
-  /** {@code node} must be connected. */
-  protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method) {
+  /** {@code node} must be connected. {@code probe} is a request with {@code is_probe}. */
+  protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method, Q probe) {
+    this.probe = probe;
     this.node = node;
     Endpoint endpoint = node.addStream(this);
     address = endpoint.getAddress();
-    call = endpoint.getChannelTo(node.getId()).newCall(method, CallOptions.DEFAULT);
+    call =
+        endpoint
+            .getChannelTo(node.getId())
+            .newCall(method, endpoint.createCallOptions(() -> silentTickCount = 0));
     // Callbacks are later tasks of this thread, so none runs before the subclass is constructed.
     call.start(
         new ClientCall.Listener<R>() {
           @Override
           public void onMessage(R response) {
             endpoint.recordResponse();
-            onResponse(response);
-            call.request(1);
+            silentTickCount = 0;
+            if (!response.equals(response.getDefaultInstanceForType())) {
+              onResponse(response);
+            }
+            withheldCount++;
+            resumeReading();
           }
 
           @Override
@@ -49,6 +72,44 @@ public abstract class NodeStream<Q, R> {
 
   /** Called once, after the last response. */
   protected abstract void onEnd(Status status);
+
+  /** Returns whether the stream is in use, and so must show progress. */
+  protected boolean isInUse() {
+    return true;
+  }
+
+  /** While this is false, flow control pauses the node. Then call {@link #resumeReading}. */
+  protected boolean hasRoom() {
+    return true;
+  }
+
+  public final void resumeReading() {
+    if (withheldCount > 0 && hasRoom()) {
+      call.request(withheldCount);
+      withheldCount = 0;
+    }
+  }
+
+  /** Probes a silent stream. Returns true if it was cancelled after {@code timeoutTickCount}. */
+  final boolean checkProgress(int timeoutTickCount) {
+    if (!isWritable || withheldCount > 0) {
+      silentTickCount = 0;
+      return false;
+    }
+    boolean isProbing = silentTickCount >= PROBE_TICK_COUNT;
+    if ((!isProbing && !isInUse())
+        || (!call.isReady() && ++uploadTickCount % UPLOAD_TIMEOUT_FACTOR != 0)) {
+      return false;
+    }
+    if (++silentTickCount == PROBE_TICK_COUNT) {
+      sendRequest(probe);
+    } else if (silentTickCount > timeoutTickCount) {
+      isWritable = false;
+      call.cancel("the stream has no response to a probe", null);
+      return true;
+    }
+    return false;
+  }
 
   public final NodeConnection getNode() {
     return node;

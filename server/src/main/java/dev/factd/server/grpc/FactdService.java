@@ -55,6 +55,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The gRPC API over a node's handlers. Each call runs on its connection's I/O loop. */
 final class FactdService extends FactdGrpc.FactdImplBase {
@@ -158,11 +160,16 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             observer,
             connectionLoop.get(),
             budget,
-            WriteRequests::getRequestsCount,
+            (WriteRequests requests) -> requests.getIsProbe() ? 0 : requests.getRequestsCount(),
             WriteResponses::getResponsesCount)
         .markRequestsAsChanges()
         .open(
-            sink -> new StatelessSession<>(requests -> submitWrites(requests, cancellation, sink)));
+            answerProbes(
+                WriteRequests::getIsProbe,
+                WriteResponses.getDefaultInstance(),
+                sink ->
+                    new StatelessSession<>(
+                        requests -> submitWrites(requests, cancellation, sink))));
   }
 
   @Override
@@ -173,17 +180,22 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             observer,
             connectionLoop.get(),
             budget,
-            LookupRequest::getKeysCount,
+            (LookupRequest request) -> request.getIsProbe() ? 0 : request.getKeysCount(),
             LookupResponse::getResultsCount);
     return stream.open(
-        _ -> new StatelessSession<>(request -> submitLookup(request, cancellation, stream)));
+        answerProbes(
+            LookupRequest::getIsProbe,
+            LookupResponse.getDefaultInstance(),
+            _ -> new StatelessSession<>(request -> submitLookup(request, cancellation, stream))));
   }
 
   @Override
   public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> observer) {
     return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get(), budget)
         .markAsPaced()
-        .open(node::openWorkSession);
+        .open(
+            answerProbes(
+                WorkRequest::getIsProbe, WorkResponse.getDefaultInstance(), node::openWorkSession));
   }
 
   @Override
@@ -191,7 +203,34 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     return new ResponseStream<ConsumeRequest, ConsumeResponse>(
             observer, connectionLoop.get(), budget)
         .markAsPaced()
-        .open(node::openConsumeSession);
+        .open(
+            answerProbes(
+                ConsumeRequest::getIsProbe,
+                ConsumeResponse.getDefaultInstance(),
+                node::openConsumeSession));
+  }
+
+  /** Returns a factory whose sessions get only the requests that are no probes. */
+  private static <Q, R> Function<Session.Sink<R>, Session<Q>> answerProbes(
+      Predicate<Q> isProbe, R emptyResponse, Function<Session.Sink<R>, Session<Q>> sessionFactory) {
+    return sink -> {
+      Session<Q> session = sessionFactory.apply(sink);
+      return new Session<>() {
+        @Override
+        public void receiveRequest(Q request) {
+          if (isProbe.test(request)) {
+            sink.sendResponse(emptyResponse);
+          } else {
+            session.receiveRequest(request);
+          }
+        }
+
+        @Override
+        public void close() {
+          session.close();
+        }
+      };
+    };
   }
 
   private void submitWrites(

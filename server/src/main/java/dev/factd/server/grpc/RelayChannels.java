@@ -11,6 +11,8 @@ import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +25,15 @@ final class RelayChannels {
 
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 5;
 
+  /** gRPC has no timeout for a peer that accepts a connection and never sends its settings. */
+  private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private final EventLoop loop;
   private final ChannelFactory channelFactory;
   private final Map<String, ManagedChannel> channelsByAddress = new HashMap<>();
 
   RelayChannels(@Nullable Path caFile, EventLoop loop) {
+    this.loop = loop;
     channelFactory = new ChannelFactory(caFile, null, loop);
   }
 
@@ -46,19 +53,39 @@ final class RelayChannels {
   }
 
   private static boolean closeIfFailed(ManagedChannel channel) {
-    boolean hasFailed = channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
-    if (hasFailed) {
+    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       channel.shutdown();
     }
-    return hasFailed;
+    return channel.isShutdown();
   }
 
   private ManagedChannel createChannel(String address) {
-    return channelFactory
-        .createBuilder(address)
-        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
-        .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .build();
+    ManagedChannel channel =
+        channelFactory
+            .createBuilder(address)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .build();
+    watchHandshakes(channel);
+    return channel;
+  }
+
+  /** Shuts the channel down if it stays in the state CONNECTING. That ends its waiting calls. */
+  private void watchHandshakes(ManagedChannel channel) {
+    ConnectivityState state = channel.getState(false);
+    if (state == ConnectivityState.SHUTDOWN) {
+      return;
+    }
+    Future<?> timer =
+        state == ConnectivityState.CONNECTING
+            ? loop.schedule(channel::shutdownNow, HANDSHAKE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+            : CompletableFuture.completedFuture(null);
+    channel.notifyWhenStateChanged(
+        state,
+        () -> {
+          timer.cancel(false);
+          watchHandshakes(channel);
+        });
   }
 }

@@ -13,6 +13,7 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
@@ -47,9 +48,14 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -527,6 +533,43 @@ final class GrpcServerTest {
     assertThatThrownBy(call::read).hasMessageContainingAll("UNAVAILABLE", "new recovery epoch");
     assertThat(trailers.get().getAll(Headers.RECOVERY_EPOCH)).containsExactly("8");
     assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
+  }
+
+  @Test
+  void answersAProbeWithAnEmptyResponse() throws Exception {
+    var work = stub.work();
+    work.write(WorkRequest.newBuilder().setIsProbe(true).build());
+    var lookups = stub.streamLookups();
+    lookups.write(createLookup(0, 1).toBuilder().setIsProbe(true).build());
+    var writes = stub.streamWrites();
+    writes.write(WriteRequests.newBuilder().setIsProbe(true).build());
+
+    assertThat(List.of(work.read(), lookups.read(), writes.read()))
+        .allMatch(response -> response.getSerializedSize() == 0);
+  }
+
+  @Test
+  void relayReplacesAConnectionWhoseHandshakeNeverEnds() throws Exception {
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (ServerSocket silentPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeInfo.Builder target =
+          NodeInfo.newBuilder().setClientAddress("127.0.0.1:" + silentPort.getLocalPort());
+      Topology topology = Topology.newBuilder().addNodes(target).build();
+      EventLoop loop = loops.next();
+      RelayChannels channels = new RelayChannels(null, loop);
+      ManagedChannel first = loop.submit(() -> channels.getChannel(0, topology)).get();
+
+      assertThatThrownBy(
+              () ->
+                  FactdGrpc.newBlockingV2Stub(first)
+                      .withDeadlineAfter(Duration.ofSeconds(60))
+                      .get(GetRequest.getDefaultInstance()))
+          .hasMessageStartingWith("UNAVAILABLE");
+
+      assertThat(loop.submit(() -> channels.getChannel(0, topology)).get().isShutdown()).isFalse();
+    } finally {
+      var _ = loops.shutdownGracefully();
+    }
   }
 
   @Test

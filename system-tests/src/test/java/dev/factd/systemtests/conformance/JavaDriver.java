@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ public final class JavaDriver {
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Queue<String> startedKeys = new ConcurrentLinkedQueue<>();
   private FactdClient client;
+  private volatile CompletableFuture<Void> handlerRelease = CompletableFuture.completedFuture(null);
   private Worker worker;
   private NoticeConsumer consumer;
 
@@ -159,6 +161,8 @@ public final class JavaDriver {
       case "unsubscribe" -> client.unsubscribe(name);
       case "start_consumer" ->
           consumer = client.consume(name, batch -> handleBatch(batch, call.path(2).asBoolean()));
+      case "block_handler" -> handlerRelease = new CompletableFuture<>();
+      case "release_handler" -> handlerRelease.complete(null);
       case "wait_for_consumer" -> consumer.getTermination().join();
       default -> throw new IllegalArgumentException("unknown operation " + call.path(0));
     }
@@ -191,6 +195,7 @@ public final class JavaDriver {
   }
 
   private void handleBatch(NoticeBatch batch, boolean shouldFail) {
+    handlerRelease.join();
     for (Notice notice : batch.getNoticesList()) {
       Preconditions.checkState(!shouldFail, "the handler failed");
       notices.add(notice.getKey() + "=" + notice.getValue().toStringUtf8());
