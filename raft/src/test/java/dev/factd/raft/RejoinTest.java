@@ -315,7 +315,15 @@ class RejoinTest {
       cluster.settings =
           cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS));
       cluster.startNodes(0);
+      waitForDescription(cluster, 0, "no node that --force-members lists has a log");
+      assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+
+      // --accept-loss clears the position in the layout.
+      cluster.crashNodes(0);
+      cluster.knownPosition = LogPosition.EMPTY;
+      cluster.startNodes(0);
       cluster.commitValues(1, 10);
+      assertThat(cluster.getLeaderTerm(0)).isGreaterThan(CLOCK_MICROS);
     }
   }
 
