@@ -17,9 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,46 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void lastingOverloadDoesNotShedAWriteThatMayBeApplied() throws Exception {
+    Set<Long> attemptedSequences = ConcurrentHashMap.newKeySet();
+    cluster.writes.setHandler(
+        exchange -> {
+          WriteResponses.Builder responses = WriteResponses.newBuilder();
+          for (WriteRequest request : exchange.request().getRequestsList()) {
+            long sequence = request.getId().getSequence();
+            boolean isUnknown =
+                request.getChanges(0).getPut().getKey().equals("unknown")
+                    && attemptedSequences.add(sequence);
+            responses.addResponses(
+                createError(
+                        isUnknown
+                            ? ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN
+                            : ErrorCode.ERROR_CODE_OVERLOADED)
+                    .setSequence(sequence));
+          }
+          exchange.respond(responses.build());
+        });
+    AsyncFactdClient client = connectPinnedClient().withTimeout(Duration.ofHours(1)).async();
+    List<CompletableFuture<WriteResponse>> unknownWrites = new ArrayList<>();
+    CountDownLatch shedWrites = new CountDownLatch(30);
+
+    while (!shedWrites.await(10, TimeUnit.MILLISECONDS)) {
+      unknownWrites.add(client.put("unknown", VALUE));
+      var unused =
+          client.put("refused", VALUE).whenComplete((response, error) -> shedWrites.countDown());
+    }
+    cluster.writes.setHandler(
+        exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
+
+    assertThat(attemptedSequences).isNotEmpty();
+    for (CompletableFuture<WriteResponse> write : unknownWrites) {
+      // A write may be shed before its first attempt.
+      assertThat(write.handle((response, error) -> error).get())
+          .matches(error -> error == null || error instanceof RetryableException);
+    }
+  }
+
+  @Test
   void expiredFirstAttemptIsReissuedWithNewId() throws Exception {
     var future = connectPinnedClient().async().put("key", VALUE);
     var first = cluster.writes.takeExchange();
@@ -129,10 +173,10 @@ class WriteTest extends ClientTestBase {
   void slowRefusalIsNotRetriedIntoAnUnknownOutcome() throws Exception {
     FactdClient client = connectPinnedClient();
     client.getTopology();
-    var future = client.withTimeout(Duration.ofSeconds(6)).async().put("key", VALUE);
+    var future = client.withTimeout(Duration.ofSeconds(15)).async().put("key", VALUE);
     var attempt = cluster.writes.takeExchange();
-    // A node on the minority side waits this long for a leader.
-    Thread.sleep(2000);
+    // A refusal after a third of the timeout is the earliest that makes a retry futile.
+    Thread.sleep(5000);
     respond(attempt, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
     assertThatThrownBy(future::join).hasCauseInstanceOf(RetryableException.class);
   }

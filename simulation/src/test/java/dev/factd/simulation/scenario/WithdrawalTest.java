@@ -11,6 +11,7 @@ import dev.factd.protocol.Notice;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 
 /** The first failure after a commit is logged and announced, with a new version. */
@@ -110,6 +111,32 @@ class WithdrawalTest {
 
       assertThat(context.collectNotices("quote")).hasSize(1);
       assertThat(context.explainFact("quote").getWaitsForList()).containsExactly("price");
+    }
+  }
+
+  @SeededTest
+  void failureThatRacesWithADeleteIsNotWithdrawn(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      definePrice(context);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      context.putEvidence("rate", INVALID_RATE);
+      Job job = worker.takeJob();
+
+      // The failure passes its barrier first, but is handled when the table has the delete.
+      context
+          .cluster
+          .getNode(TestCluster.SHARD_LEADER)
+          .getShardLoop(0)
+          .pause(300 * Scheduler.MILLISECOND);
+      var outcome = worker.startCommit(job);
+      context.runFor(100);
+      context.deleteFact("price");
+      context.waitFor(outcome);
+
+      assertThat(context.collectNotices("price"))
+          .extracting(Notice::getIsDeleted)
+          .containsExactly(false, true);
     }
   }
 

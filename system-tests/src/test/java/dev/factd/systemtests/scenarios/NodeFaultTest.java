@@ -18,12 +18,9 @@ import static dev.factd.systemtests.scenarios.Fixtures.waitUntilNotReady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.factd.client.AsyncFactdClient;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
-import dev.factd.client.RetryableException;
-import dev.factd.client.UnknownOutcomeException;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Notice;
@@ -32,7 +29,6 @@ import dev.factd.worker.Attempt;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +42,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Leader changes, partitions, lost disks and restarts (P1, P5, P6). Each test has a cluster. */
 class NodeFaultTest {
-  /** How long a request that must not succeed is retried. */
-  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(4);
-
   @ConcurrentTest
   void retriedWriteDoesNotOverwriteLaterWrite(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards", "1");
@@ -128,6 +121,8 @@ class NodeFaultTest {
       leader.resume();
       cluster.waitUntilBalanced();
       assertRateOnEveryNode(cluster, 2);
+      waitUntilNodeServesRequests(cluster, erased.getId());
+      waitUntilNodeServesRequests(cluster, lagging.getId());
       erased.wipe();
       erased.restart();
       cluster.waitUntilBalanced();
@@ -148,22 +143,29 @@ class NodeFaultTest {
       cluster.getProcesses().partition(List.of(isolated.getId()));
       waitUntilNotReady(isolated);
       AtomicInteger runCount = new AtomicInteger();
-      try (Worker _ =
-          Worker.builder(ClientOptions.of(isolated.getEndpoint()).withPinned(true))
-              .register("quote", _ -> encodeNumber(runCount.incrementAndGet()))
-              .start()) {
+      try (NodeRequests requests = new NodeRequests(cluster, isolated.getId());
+          Worker _ =
+              Worker.builder(ClientOptions.of(isolated.getEndpoint()).withPinned(true))
+                  .register("quote", _ -> encodeNumber(runCount.incrementAndGet()))
+                  .start()) {
         cluster.getPinnedClients().get((isolated.getId() + 1) % 3).put("rate", encodeNumber(2));
-        assertNodeRefusesRequests(cluster, isolated.getId());
+        requests.assertRefusals();
+        requests.assertNoLease("quote");
         try (Worker _ = startWorker(cluster)) {
           cluster.waitForValues(List.of("quote", "unrepaired"), 2);
         }
-      }
-      assertThat(runCount).hasValue(0);
+        assertThat(runCount).hasValue(0);
 
-      cluster.getProcesses().healPartitions();
-      cluster.waitUntilBalanced();
-      assertRateOnEveryNode(cluster, 2);
-      cluster.assertStatusOnEveryNode("quote", FACT_STATUS_VALID);
+        cluster.getProcesses().healPartitions();
+        cluster.waitUntilBalanced();
+        assertRateOnEveryNode(cluster, 2);
+        cluster.assertStatusOnEveryNode("quote", FACT_STATUS_VALID);
+        // The controls: with a majority, the node serves the same requests and the same worker.
+        requests.waitUntilServed();
+        cluster.getClient().define(createDefinition("control", "quote"));
+        cluster.waitUntilValid(List.of("control"));
+        assertThat(runCount).hasPositiveValue();
+      }
     }
   }
 
@@ -195,6 +197,9 @@ class NodeFaultTest {
 
       processes.healPartitions();
       waitUntil("the removed node has exited", () -> !removed.isAlive());
+      otherIds.stream()
+          .filter(nodeId -> nodeId != removed.getId())
+          .forEach(nodeId -> waitUntilNodeServesRequests(cluster, nodeId));
       try (Worker _ = startWorker(cluster)) {
         cluster.waitForValue("quote", 2);
       }
@@ -350,20 +355,14 @@ class NodeFaultTest {
   }
 
   private static void assertNodeRefusesRequests(TestCluster cluster, int nodeId) {
-    AsyncFactdClient node =
-        cluster.getPinnedClients().get(nodeId).withTimeout(REFUSAL_TIMEOUT).async();
-    List<CompletableFuture<?>> requests =
-        List.of(
-            node.put("refused", encodeNumber(1)),
-            node.define(createDefinition("refused", "refused")),
-            node.get("rate"),
-            node.lookup("quote"));
-    for (CompletableFuture<?> request : requests) {
-      assertThat(request)
-          .failsWithin(TIMEOUT)
-          .withThrowableThat()
-          .havingCause()
-          .isInstanceOfAny(RetryableException.class, UnknownOutcomeException.class);
+    try (NodeRequests requests = new NodeRequests(cluster, nodeId)) {
+      requests.assertRefusals();
+    }
+  }
+
+  private static void waitUntilNodeServesRequests(TestCluster cluster, int nodeId) {
+    try (NodeRequests requests = new NodeRequests(cluster, nodeId)) {
+      requests.waitUntilServed();
     }
   }
 }
