@@ -77,8 +77,7 @@ final class RaftGroup implements ConsensusGroup {
         thread.stop(
             () -> {
               try (state) {
-                leader.close();
-                leader.saveEpochSnapshot(epoch, state);
+                leader.closeWithEpochSnapshot(epoch, state);
               } catch (IOException | InterruptedException e) {
                 throw new CompletionException(e);
               }

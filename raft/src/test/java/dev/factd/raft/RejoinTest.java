@@ -5,6 +5,7 @@ import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,48 @@ class RejoinTest {
       cluster.waitForLeader();
       cluster.frameInterceptor = ReceivedFrame::deliver;
       cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+    }
+  }
+
+  /** The learner's clock is later, so it ends the term of the voter's queued epoch. */
+  @Test
+  void epochThatStartsAfterALaterElectionReachesTheLearner() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.knownMembers = new Members(List.of(0, 1, 2), List.of(3));
+      cluster.startNodes(0, 1, 2, 3);
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(3);
+      cluster.commitValues(1, 100);
+      cluster.waitForConvergence();
+      long lastIndex = cluster.getNode(0).group().getAppliedIndex();
+      cluster.crashNodes(0, 1, 2);
+      cluster.frameInterceptor =
+          frame -> {
+            if (!(frame.getMessage() instanceof AppendEntriesRequest)) {
+              frame.deliver();
+            }
+          };
+      cluster.settings =
+          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS));
+      cluster.startNodes(0);
+      CompletableFuture<Void> replay = new CompletableFuture<>();
+      cluster.getNode(0).node().executor.execute(replay::join);
+      try {
+        cluster.settings =
+            cluster.settings.withOverride(
+                new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS + 50_000));
+        cluster.startNodes(3);
+        await().until(() -> cluster.getNode(0).group().getAppliedIndex() > lastIndex);
+        cluster.frameInterceptor = ReceivedFrame::deliver;
+        await().until(() -> cluster.getNode(3).group().getAppliedIndex() > lastIndex + 1);
+      } finally {
+        replay.complete(null);
+      }
+
+      cluster.commitValues(1, 100);
+
       cluster.waitForConvergence();
     }
   }
