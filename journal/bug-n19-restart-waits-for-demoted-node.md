@@ -11,4 +11,6 @@ counts as a lost disk until the move has ended ([N12](bug-n12-ready-with-empty-s
 
 **Cost.** None.
 
-**Test.** `MoveTest.restartOfAllNodesDoesNotWaitForADemotedOne`.
+**Limit.** If every root voter restarts too, the root group waits for the demoted node on purpose; see [R1](bug-r1-dropped-nodes.md).
+
+**Test.** `MoveTest.restartOfAllVotersDoesNotWaitForADemotedOne`.

@@ -33,6 +33,11 @@ final class ElectionTrigger {
   /** The delay between voters when the leader's process has ended. */
   private static final int STAGGER_MILLIS = 10;
 
+  /** This many elections in a row have the normal timeouts. Each further one doubles them. */
+  private static final int FAST_ELECTION_COUNT = 2;
+
+  private static final int MAX_DOUBLING_COUNT = 5;
+
   private static final int NO_LEADER = -1;
 
   private final int nodeId;
@@ -47,6 +52,13 @@ final class ElectionTrigger {
   private int remainingTicks;
   private boolean isFirstFailoverAttempt;
   private boolean isLeaderSuspected;
+
+  // The elections that this replica has taken part in since it last knew a leader.
+  private int electionCount;
+  private long electionTerm;
+
+  /** What the timeouts of an election have grown by. Its syncs may take longer than one timeout. */
+  private int backoffTicks;
 
   /** Counts the messages from leaders and candidates. A change cancels a scheduled campaign. */
   private long contactCount;
@@ -68,6 +80,11 @@ final class ElectionTrigger {
   }
 
   void onTick() {
+    if (node.getNodeState() == State.STATE_CANDIDATE) {
+      countElection();
+    } else if (node.getNodeState() == State.STATE_LEADER) {
+      setElectionCount(0);
+    }
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       leaderId = NO_LEADER;
       isFirstFailoverAttempt = false;
@@ -83,6 +100,7 @@ final class ElectionTrigger {
   }
 
   void onLeaderContact(int senderId) {
+    setElectionCount(0);
     leaderId = senderId;
     isLeaderSuspected = false;
     if (channel.isConnected(senderId)) {
@@ -118,14 +136,38 @@ final class ElectionTrigger {
   }
 
   void onVoteGranted(boolean isPreVote) {
-    postponeCampaign(isPreVote ? PRE_VOTE_DELAY_TICKS : TIMEOUT_TICKS);
+    if (!isPreVote) {
+      countElection();
+    }
+    postponeCampaign((isPreVote ? PRE_VOTE_DELAY_TICKS : TIMEOUT_TICKS) + backoffTicks);
+  }
+
+  private void countElection() {
+    long term = node.readState().term();
+    if (term > electionTerm) {
+      electionTerm = term;
+      setElectionCount(electionCount + 1);
+    }
+  }
+
+  private void setElectionCount(int count) {
+    electionCount = count;
+    int timeoutTicks =
+        TIMEOUT_TICKS << Math.clamp(count - (long) FAST_ELECTION_COUNT, 0, MAX_DOUBLING_COUNT);
+    if (backoffTicks != timeoutTicks - TIMEOUT_TICKS) {
+      backoffTicks = timeoutTicks - TIMEOUT_TICKS;
+      remainingTicks = Math.min(remainingTicks, timeoutTicks);
+      node.setElectionTimers(timeoutTicks * TICK_MILLIS);
+    }
   }
 
   /** Handles a request from a rival in this candidate's term, which may split the votes. */
   void onRivalCandidate() {
+    countElection();
     contactCount++;
     thread.schedule(
-        cancelOnContact(() -> scheduleCampaign(node::restartElection, TICK_MILLIS)), TICK_MILLIS);
+        cancelOnContact(() -> scheduleCampaign(node::restartElection, TICK_MILLIS)),
+        (1L + backoffTicks) * TICK_MILLIS);
   }
 
   void onProcessEnded(int endedNodeId) {

@@ -9,6 +9,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.jraft.LibrarySetup;
+import dev.factd.raft.proto.ReplicaProtos.CallQuery;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Responder;
@@ -227,7 +228,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
       }
       // A restarted node connects before it opens its groups. Without a response, a leader's probe
       // would delay the replica's catch-up by its whole timeout.
-      if (frame.message() instanceof AppendEntriesRequest) {
+      if (frame.message() instanceof AppendEntriesRequest || frame.message() instanceof CallQuery) {
         GroupChannel channel =
             new GroupChannel(frame.groupId(), context.transport(), Runnable::run);
         new Responder(channel, senderId, frame.callId()).refuse("the replica is not open");

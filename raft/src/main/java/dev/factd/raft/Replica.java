@@ -131,6 +131,7 @@ final class Replica {
   }
 
   void close() throws InterruptedException {
+    channel.close();
     node.shutdown();
     node.join();
     storage.log().shutdown();
@@ -240,7 +241,7 @@ final class Replica {
   private void handleTick() {
     channel.expireCalls();
     ReplicatorMonitor.resumeStalledReplicators(node);
-    requests.onTick();
+
     leadership.learners.onTick();
     rejoin.onTick();
     elections.onTick();

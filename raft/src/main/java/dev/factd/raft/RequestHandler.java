@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.raft.jraft.RaftNode;
+import dev.factd.raft.proto.ReplicaProtos.CallQuery;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import dev.factd.raft.proto.ReplicaProtos.Query;
@@ -65,11 +66,11 @@ final class RequestHandler {
     return acceptedTerm;
   }
 
-  void onTick() {
-    transfers.sendKeepAlive();
-  }
-
   void handleRequest(int senderId, Frame frame) {
+    if (frame.message() instanceof CallQuery query) {
+      channel.answerQuery(senderId, frame.callId(), query);
+      return;
+    }
     Responder responder = new Responder(channel, senderId, frame.callId());
     switch (frame.message()) {
       case AppendEntriesRequest request -> handleAppend(senderId, request, responder);

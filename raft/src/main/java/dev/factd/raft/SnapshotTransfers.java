@@ -43,13 +43,6 @@ final class SnapshotTransfers {
     runInBackground(() -> responder.sendIfPresent(node.handleInstallSnapshot(request, responder)));
   }
 
-  /** Tells the leader that an installation, which has no bound on its duration, is going on. */
-  void sendKeepAlive() {
-    if (installation != null && !installation.hasResponded()) {
-      installation.sendKeepAlive();
-    }
-  }
-
   void sendChunk(ChunkRequest request, Responder responder) {
     runInBackground(
         () -> {

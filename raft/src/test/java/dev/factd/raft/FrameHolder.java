@@ -2,13 +2,16 @@ package dev.factd.raft;
 
 import static dev.factd.raft.TestCluster.await;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Message;
-import dev.factd.raft.proto.ReplicaProtos.KeepAlive;
+import dev.factd.raft.proto.ReplicaProtos.CallQuery;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -16,22 +19,29 @@ import java.util.function.Predicate;
 final class FrameHolder implements Consumer<ReceivedFrame> {
   private final Map<Long, ReceivedFrame> requestsByCallId = new LinkedHashMap<>();
   private final List<ReceivedFrame> heldFrames = new ArrayList<>();
+  private final Set<Long> heldCallIds = new HashSet<>();
   private Predicate<ReceivedFrame> shouldHold = _ -> false;
 
   @Override
   public synchronized void accept(ReceivedFrame received) {
+    long callId = received.frame().callId();
+    if (received.getMessage() instanceof CallQuery
+        || received.getMessage() instanceof ErrorResponse) {
+      // These would follow the held frame on its lane.
+      if (!heldCallIds.contains(callId)) {
+        received.deliver();
+      }
+      return;
+    }
     if (!received.frame().isResponse()) {
-      requestsByCallId.put(received.frame().callId(), received);
+      requestsByCallId.put(callId, received);
     }
     if (shouldHold.test(received)) {
       heldFrames.add(received);
+      heldCallIds.add(callId);
     } else {
       received.deliver();
     }
-    // A call whose response is held must not time out, however slow the machine is.
-    heldFrames.stream()
-        .filter(held -> held.frame().isResponse())
-        .forEach(held -> held.deliverAs(KeepAlive.getDefaultInstance()));
   }
 
   synchronized void holdFrames(Predicate<ReceivedFrame> condition) {
@@ -56,6 +66,7 @@ final class FrameHolder implements Consumer<ReceivedFrame> {
   /** Drops the held frames, and holds no more. */
   synchronized void dropFrames() {
     heldFrames.clear();
+    heldCallIds.clear();
     shouldHold = _ -> false;
   }
 

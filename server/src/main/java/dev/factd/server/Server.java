@@ -21,6 +21,7 @@ import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.FaultFile;
 import dev.factd.server.runtime.LayoutFile;
+import dev.factd.server.runtime.NonBlockingLogStream;
 import dev.factd.server.runtime.RecoveryMarker;
 import dev.factd.server.runtime.ServerEnvironment;
 import dev.factd.server.security.Authorizer;
@@ -173,6 +174,7 @@ final class Server {
     } catch (ExecutionException | InterruptedException | TimeoutException e) {
       LOG.warn("Node {} stops while it still leads a group: {}", options.nodeId, e.toString());
     }
+    NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
   }
 
   private PeerTransport createTransport(EventLoops loops) throws IOException {

@@ -5,7 +5,9 @@ import dev.factd.server.config.ServerOptions;
 import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.HeapTarget;
+import dev.factd.server.runtime.NonBlockingLogStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
@@ -41,6 +43,9 @@ public final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     HeapTarget.applyDefault();
+    // slf4j-simple writes to System.err on the calling thread, which may be an event loop.
+    System.setErr(
+        new PrintStream(NonBlockingLogStream.STANDARD_ERROR, false, System.err.charset()));
     // gRPC logs through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
@@ -53,6 +58,8 @@ public final class ServerCommand implements Callable<Integer> {
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
       spec.commandLine().getErr().println("Cannot start node " + options.nodeId + ": " + cause);
       return 1;
+    } finally {
+      NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
     }
   }
 }

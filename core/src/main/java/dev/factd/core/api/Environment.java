@@ -45,6 +45,9 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns how long the oldest unfinished write or sync of any file has been running, or 0. */
+  long getDiskWaitNanos();
+
   /** Reports that this node has become degraded, or has recovered. */
   default void onDegradationChange(HealthReport report) {}
 

@@ -7,6 +7,7 @@ import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.NodeHealth;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Heartbeat;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,14 +15,30 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Grades nodes by how long they have been silent. Runs on the node loop of every node. */
+/**
+ * Grades nodes by how long they have been silent. A node whose disk hangs, or that keeps failing to
+ * start, answers no restarted replica, so it is silent in spite of its heartbeats. Runs on the node
+ * loop of every node.
+ */
 final class FailureDetector {
-  private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(7);
+  static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(7);
+
+  /** One run of a node's process. */
+  private static final class Run {
+    long incarnation;
+    long startNanos;
+    boolean hasBeenReady;
+
+    /** Whether the previous run ended before it was ready. */
+    boolean followsFailedStart;
+  }
 
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final long deadNodeTimeoutNanos;
   private final Map<Integer, Long> silenceStartNanos = new HashMap<>();
+
+  private final Map<Integer, Run> runs = new HashMap<>();
 
   /** The nodes whose last heartbeat had is_serving. */
   private final Set<Integer> servingNodeIds = new HashSet<>();
@@ -32,19 +49,45 @@ final class FailureDetector {
     this.deadNodeTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(deadNodeTimeoutMillis);
   }
 
-  void recordHeartbeat(int nodeId, boolean isServing) {
-    if (isServing) {
+  void recordHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (heartbeat.getIsServing()) {
       servingNodeIds.add(nodeId);
     } else {
       servingNodeIds.remove(nodeId);
     }
-    silenceStartNanos.put(nodeId, loop.getNanoTime());
+    long nowNanos = loop.getNanoTime();
+    Run run = recordRun(nodeId, heartbeat);
+    if (run.hasBeenReady
+        || !run.followsFailedStart
+        || nowNanos - run.startNanos > getUnreachableTimeoutNanos()) {
+      long diskWaitNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.getHealth().getDiskWaitMicros());
+      silenceStartNanos.put(nodeId, nowNanos - diskWaitNanos);
+    }
+  }
+
+  private Run recordRun(int nodeId, Heartbeat heartbeat) {
+    Run previous = runs.get(nodeId);
+    Run run = previous;
+    if (run == null || run.incarnation != heartbeat.getIncarnation()) {
+      run = new Run();
+      run.incarnation = heartbeat.getIncarnation();
+      run.startNanos = loop.getNanoTime();
+      run.followsFailedStart = previous != null && !previous.hasBeenReady;
+      runs.put(nodeId, run);
+    }
+    run.hasBeenReady |= heartbeat.getIsReady();
+    return run;
+  }
+
+  private long getUnreachableTimeoutNanos() {
+    return Math.min(UNREACHABLE_NANOS, deadNodeTimeoutNanos / 2);
   }
 
   /** Restarts all timeouts. Silence proves nothing while this node is on the minority side. */
   void resetTimeouts() {
     silenceStartNanos.clear();
     servingNodeIds.clear();
+    runs.clear();
   }
 
   DemotionPolicy createDemotionPolicy(ClusterLayout layout) {
@@ -67,7 +110,7 @@ final class FailureDetector {
     if (silenceNanos > deadNodeTimeoutNanos) {
       return NodeHealth.DEAD;
     }
-    return silenceNanos > Math.min(UNREACHABLE_NANOS, deadNodeTimeoutNanos / 2)
+    return silenceNanos > getUnreachableTimeoutNanos()
         ? NodeHealth.UNREACHABLE
         : NodeHealth.UNREADY;
   }

@@ -8,6 +8,7 @@ import dev.factd.core.health.WorkerReachability;
 import dev.factd.core.wire.HealthReport;
 import dev.factd.protocol.Degradation;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Measures this node's health, and hands over its leaderships while it is degraded. Runs on the
@@ -22,6 +23,7 @@ final class HealthMonitor {
   private final MovingAverage syncWait = new MovingAverage();
   private final DegradationPolicy policy = new DegradationPolicy();
   private HealthReport report = HealthReport.getDefaultInstance();
+  private long diskWaitNanos;
 
   HealthMonitor(Member member, Environment environment, MessageRouter router) {
     this.member = member;
@@ -36,25 +38,36 @@ final class HealthMonitor {
     return report;
   }
 
+  /** Returns whether the disk has hung for so long that the other nodes demote this one. */
+  boolean isDiskStalled() {
+    return diskWaitNanos > FailureDetector.UNREACHABLE_NANOS;
+  }
+
   /** Call before each periodic heartbeat. */
   void tick() {
     roundTrips.sendPings(member.directory.listLiveNodeIds());
-    syncWait.addSample(environment.getSyncWaitNanos());
+    diskWaitNanos = environment.getDiskWaitNanos();
+    syncWait.addSample(isDiskStalled() ? diskWaitNanos : environment.getSyncWaitNanos());
     HealthReport.Builder measured =
         HealthReport.newBuilder()
             .setRoundTripMicros(roundTrips.computeObservedMicros())
             .setSyncMicros(syncWait.getMeanMicros())
+            .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
             .setWorkerCount(workers.countReachableWorkers());
     // A node that is still starting is not compared with the others.
     policy.recordReports(
-        measured.build(), member.isReady() ? member.directory.listHealthReports() : List.of());
+        measured.build(),
+        member.isReady() || isDiskStalled() ? member.directory.listHealthReports() : List.of());
     Degradation previous = report.getDegradation();
     report = measured.setDegradation(policy.getDegradation()).build();
     if (report.getDegradation() != previous) {
       environment.onDegradationChange(report);
     }
     if (report.getDegradation() != Degradation.DEGRADATION_NONE) {
-      new LeadershipHandover(member).transferToHealthyNodes();
+      new LeadershipHandover(member)
+          .transferToHealthyNodes(
+              !isDiskStalled()
+                  && report.getDegradation() != Degradation.DEGRADATION_UNREACHABLE_BY_WORKERS);
     }
   }
 }

@@ -73,7 +73,7 @@ final class Heartbeats {
     }
     member.memory.reports.recordReport(originId, heartbeat.getMemory(), heartbeat.getIsReady());
     member.directory.recordHeartbeat(originId, heartbeat);
-    failureDetector.recordHeartbeat(originId, heartbeat.getIsServing());
+    failureDetector.recordHeartbeat(originId, heartbeat);
     member.root.learnStableRevision(heartbeat.getStableRevision());
   }
 

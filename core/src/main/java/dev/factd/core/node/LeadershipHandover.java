@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,14 @@ final class LeadershipHandover {
     this.member = member;
   }
 
-  /** Starts a transfer for each group that has another healthy voter. */
-  void transferToHealthyNodes() {
-    transferGroups(voter -> member.directory.getHealthyNanos(voter) >= 0);
+  /**
+   * Starts a transfer for each group that has another healthy voter. While this node {@code
+   * canRepair}, it first completes the scan of each shard.
+   */
+  void transferToHealthyNodes(boolean canRepair) {
+    transferGroups(
+        voter -> member.directory.getHealthyNanos(voter) >= 0,
+        canRepair ? LeadershipHandover::transferAfterScan : ShardReplica::transferLeadership);
   }
 
   /**
@@ -36,7 +42,8 @@ final class LeadershipHandover {
    * last pass gives the successors time to collect this node's vote.
    */
   void transferBeforeStop(CompletableFuture<Void> completion) {
-    transferGroups(voter -> member.directory.getReadyNanos(voter) >= 0);
+    transferGroups(
+        voter -> member.directory.getReadyNanos(voter) >= 0, ShardReplica::transferLeadership);
     member.loop.schedule(
         POLL_NANOS,
         transferCounts.isEmpty()
@@ -44,10 +51,25 @@ final class LeadershipHandover {
             : () -> transferBeforeStop(completion));
   }
 
-  private void transferGroups(IntPredicate isEligible) {
+  /**
+   * A successor starts the scan for stale facts again, and is often slowed by it, so handovers
+   * during scans could keep every leader from reaching the end.
+   */
+  private static void transferAfterScan(ShardReplica replica, List<Integer> successors) {
+    replica.runAsLeader(
+        leader -> {
+          if (!leader.getRepairs().getFinder().isScanning()) {
+            replica.transferLeadership(successors);
+          }
+        });
+  }
+
+  private void transferGroups(
+      IntPredicate isEligible, BiConsumer<ShardReplica, List<Integer>> shardTransfer) {
     transferCounts.clear();
     for (ShardReplica replica : member.shards.getReplicas()) {
-      transferGroup(replica.getLeadership(), isEligible, replica::transferLeadership);
+      transferGroup(
+          replica.getLeadership(), isEligible, voters -> shardTransfer.accept(replica, voters));
     }
     transferGroup(
         member.root.getLeadership(),

@@ -30,6 +30,7 @@ import java.util.Collection;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,7 +150,7 @@ final class Member implements ShardHost, RootListener {
   }
 
   boolean isServing() {
-    return hasJoined() && root.isCaughtUp() && getBarrier().isHealthy();
+    return hasJoined() && root.isCaughtUp() && getBarrier().isHealthy() && !health.isDiskStalled();
   }
 
   /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */
@@ -207,12 +208,28 @@ final class Member implements ShardHost, RootListener {
     shardMap = Layouts.getShardMap(next);
     if (Layouts.isFormerNode(next, config.nodeId())) {
       leaveCluster();
-    } else if (hasOpenedShards) {
+      // The node exits once the environment has this layout.
+      runAfterShardLoops(() -> environment.updateLayout(next));
+      return;
+    }
+    if (hasOpenedShards) {
       replicas.updateReplicas();
     } else {
       openRootIfPermitted();
     }
     environment.updateLayout(next);
+  }
+
+  /** Runs {@code task} on the node loop, after the tasks that the shard loops have now. */
+  private void runAfterShardLoops(Runnable task) {
+    var _ =
+        ClusterCalls.awaitAll(
+                IntStream.range(0, layout.getShardsCount())
+                    .mapToObj(environment::getShardLoop)
+                    .distinct()
+                    .map(shardLoop -> CompletableFuture.runAsync(() -> {}, shardLoop))
+                    .toList())
+            .thenRun(() -> loop.execute(task));
   }
 
   void openRootIfPermitted() {

@@ -24,10 +24,7 @@ final class VoterPlanner {
     }
     List<Integer> next;
     if (voters.size() > layout.getReplicaCount()) {
-      next =
-          missingIds.isEmpty()
-              ? removeWorstVoter(voters, pool)
-              : Layouts.subtract(voters, missingIds.subList(0, 1));
+      next = removeWorstVoter(voters, pool);
     } else {
       next =
           findAddition(layout, pool)

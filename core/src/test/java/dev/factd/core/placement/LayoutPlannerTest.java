@@ -109,6 +109,22 @@ class LayoutPlannerTest {
   }
 
   @Test
+  void newVoterTakesTheVoteOfTheLeavingNodeAndNotOfADemotedOne() {
+    ClusterLayout layout =
+        createLayout(6, 0).toBuilder()
+            .setReplicaCount(5)
+            .addAllVoters(List.of(3, 4, 5))
+            .addLeavingNodes(4)
+            .build();
+    Map<Integer, NodeHealth> health = Map.of(3, NodeHealth.UNREACHABLE, 4, NodeHealth.UNREACHABLE);
+    ClusterObservation observation =
+        new ClusterObservation(observe(layout, health).nodeHealth(), Set.of(0, 1, 2, 5), Map.of());
+
+    assertThat(LayoutPlanner.planNextLayout(layout, observation).orElseThrow().getVotersList())
+        .containsExactly(0, 1, 2, 3, 5);
+  }
+
+  @Test
   void groupsGrowBackAfterAForcedMembership() {
     ClusterLayout layout =
         planUntilStable(

@@ -51,6 +51,7 @@ public final class RaftNode extends NodeImpl {
   private static final VarHandle REPLICATORS = findField(NodeImpl.class, "replicatorGroup");
   private static final VarHandle READ_SERVICE = findField(NodeImpl.class, "readOnlyService");
   private static final VarHandle ELECTION_TIMER = findField(NodeImpl.class, "electionTimer");
+  private static final VarHandle VOTE_TIMER = findField(NodeImpl.class, "voteTimer");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
   private static final Method INCREASE_TERM_TO =
@@ -245,6 +246,12 @@ public final class RaftNode extends NodeImpl {
   /** Keeps a lone voter from campaigning until the next change of its term or role. */
   public void stopElectionTimer() {
     ((RepeatedTimer) ELECTION_TIMER.get(this)).stop();
+  }
+
+  /** Restarts the running timer of a follower or a candidate, and sets the timeout of both. */
+  public void setElectionTimers(int timeoutMillis) {
+    ((RepeatedTimer) ELECTION_TIMER.get(this)).reset(timeoutMillis);
+    ((RepeatedTimer) VOTE_TIMER.get(this)).reset(timeoutMillis);
   }
 
   /** Makes a follower treat its leader as failed, so that it grants pre-votes. */

@@ -39,7 +39,7 @@ public record Frame(int groupId, long callId, boolean isResponse, Message messag
           ReplicaProtos.Reply.getDefaultInstance(),
           ReplicaProtos.ChunkRequest.getDefaultInstance(),
           ReplicaProtos.ChunkResponse.getDefaultInstance(),
-          ReplicaProtos.KeepAlive.getDefaultInstance(),
+          ReplicaProtos.CallQuery.getDefaultInstance(),
           ReplicaProtos.ReplicationNotice.getDefaultInstance());
 
   private static final List<Class<?>> TYPES =

@@ -1,17 +1,22 @@
 package dev.factd.raft.rpc;
 
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import dev.factd.raft.proto.ReplicaProtos.CallQuery;
 import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
-import dev.factd.raft.proto.ReplicaProtos.KeepAlive;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,34 +24,74 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls and messages of one replica. Any thread may send; callbacks run on the group thread,
  * and never inside the sending method.
+ *
+ * <p>Entries, snapshots and votes take as long as the peer's link and disk need, and a repeated
+ * call would take as long again. So such a call fails only once its peer is silent, or answers a
+ * {@link CallQuery} by saying that the request or its response was lost.
  */
 public final class GroupChannel implements FollowerBatcher.Sender {
   public static final int TRANSPORT_CHANNEL = 10;
 
-  /** The timeout of entries, snapshot chunks, and a snapshot installation between keep-alives. */
-  public static final int BULK_TIMEOUT_MILLIS = 3_000;
+  /** A call without a fixed timeout fails after its peer has been silent for this long. */
+  static final int SILENCE_TIMEOUT_MILLIS = 3_000;
 
-  /** Each this many bytes of a request add a millisecond to its timeout. */
-  private static final int MIN_BYTES_PER_MILLISECOND = 5_000;
+  private static final int QUERY_INTERVAL_MILLIS = 500;
 
-  /** {@code lastIndex} is the last log index of an AppendEntriesRequest, and otherwise -1. */
-  private record Call(
-      int nodeId,
-      Class<?> requestType,
-      long lastIndex,
-      int entryBytes,
-      long deadlineNanos,
-      InvokeCallback callback) {}
+  /** After its start, only the group thread changes a call. */
+  private static final class Call {
+    final int nodeId;
+    final Lane lane;
+    final InvokeCallback callback;
+
+    /** The last log index of an AppendEntriesRequest, and otherwise -1. */
+    final long lastIndex;
+
+    final int entryBytes;
+
+    /** Null if the call has a fixed timeout. */
+    final @Nullable CallQuery query;
+
+    long deadlineNanos;
+    long queryNanos = computeDeadline(QUERY_INTERVAL_MILLIS);
+
+    Call(int nodeId, Message request, long timeoutMillis, InvokeCallback callback) {
+      this.nodeId = nodeId;
+      this.callback = callback;
+      lane = selectLane(request);
+      lastIndex =
+          request instanceof AppendEntriesRequest append
+              ? append.getPrevLogIndex() + append.getEntriesCount()
+              : -1;
+      entryBytes = request instanceof AppendEntriesRequest append ? append.getData().size() : 0;
+      query =
+          hasFixedTimeout(request)
+              ? null
+              : CallQuery.newBuilder().setHasBulkResponse(request instanceof ChunkRequest).build();
+      deadlineNanos = computeDeadline(query == null ? timeoutMillis : SILENCE_TIMEOUT_MILLIS);
+    }
+
+    private static boolean hasFixedTimeout(Message request) {
+      // These concern one moment. A late pre-vote would start an election that nobody needs.
+      return request instanceof TimeoutNowRequest
+          || (request instanceof RequestVoteRequest vote && vote.getPreVote());
+    }
+  }
 
   private final int groupId;
   private final PeerTransport transport;
   private final Executor groupThread;
   private final Map<Integer, SendWindow> windows = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
+
+  /** The calls of other nodes that this replica is working on. */
+  private final Set<Long> unansweredCallIds = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isClosed;
 
   /** Starts at random, so that a response to a call from before a restart matches no call. */
   private final AtomicLong nextCallId =
@@ -75,8 +120,29 @@ public final class GroupChannel implements FollowerBatcher.Sender {
     sendFrame(nodeId, new Frame(groupId, 0, false, message));
   }
 
-  public void sendResponse(int nodeId, long callId, Message response) {
+  /** The caller later passes {@code callId} to {@link #sendResponse}, unless it is 0. */
+  void recordRequest(long callId) {
+    if (callId != 0) {
+      unansweredCallIds.add(callId);
+    }
+  }
+
+  void sendResponse(int nodeId, long callId, Message response) {
     sendFrame(nodeId, new Frame(groupId, callId, true, response));
+    unansweredCallIds.remove(callId);
+  }
+
+  /** The query has followed its request, and the answer follows any response on the same lane. */
+  public void answerQuery(int nodeId, long callId, CallQuery query) {
+    if (!unansweredCallIds.contains(callId)) {
+      ErrorResponse error =
+          ErrorResponse.newBuilder()
+              .setErrorCode(RaftError.ETIMEDOUT.getNumber())
+              .setErrorMsg("the request or its response was lost")
+              .build();
+      Lane lane = query.getHasBulkResponse() ? Lane.BULK : Lane.CONTROL;
+      sendFrame(nodeId, lane, new Frame(groupId, callId, true, error));
+    }
   }
 
   @Override
@@ -88,21 +154,13 @@ public final class GroupChannel implements FollowerBatcher.Sender {
           window.release(bytes);
           callback.complete(result, error);
         };
-    window.submit(bytes, () -> startCall(nodeId, request, BULK_TIMEOUT_MILLIS, releasingCallback));
+    window.submit(
+        bytes, () -> startCall(nodeId, request, SILENCE_TIMEOUT_MILLIS, releasingCallback));
   }
 
   void startCall(int nodeId, Message request, long timeoutMillis, InvokeCallback callback) {
     long callId = nextCallId.getAndIncrement();
-    long deadlineNanos =
-        computeDeadline(timeoutMillis + request.getSerializedSize() / MIN_BYTES_PER_MILLISECOND);
-    long lastIndex =
-        request instanceof AppendEntriesRequest append
-            ? append.getPrevLogIndex() + append.getEntriesCount()
-            : -1;
-    int entryBytes = request instanceof AppendEntriesRequest append ? append.getData().size() : 0;
-    calls.put(
-        callId,
-        new Call(nodeId, request.getClass(), lastIndex, entryBytes, deadlineNanos, callback));
+    calls.put(callId, new Call(nodeId, request, timeoutMillis, callback));
     if (transport.isConnected(nodeId)) {
       sendFrame(nodeId, new Frame(groupId, callId, false, request));
     } else {
@@ -121,7 +179,7 @@ public final class GroupChannel implements FollowerBatcher.Sender {
             .setOffset(offset)
             .setMaxBytes(maxBytes)
             .build(),
-        BULK_TIMEOUT_MILLIS,
+        SILENCE_TIMEOUT_MILLIS,
         (result, error) -> {
           if (result instanceof ChunkResponse response) {
             chunk.complete(response.getData().asReadOnlyByteBuffer());
@@ -130,8 +188,22 @@ public final class GroupChannel implements FollowerBatcher.Sender {
                 error != null ? error : new RemotingException(String.valueOf(result)));
           }
         });
-    // The group thread may have stopped, and with it the timeouts of calls.
-    return chunk.orTimeout(BULK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+
+    if (isClosed) {
+      close();
+    }
+    return chunk;
+  }
+
+  /** Fails the downloads, whose calls would never end once the group thread has stopped. */
+  public void close() {
+    isClosed = true;
+    calls.forEach(
+        (callId, call) -> {
+          if (call.query != null && call.query.getHasBulkResponse()) {
+            failCall(callId, new RemotingException("the replica has stopped"));
+          }
+        });
   }
 
   /** Returns the last log index that an outstanding call carries or follows, or -1. */
@@ -149,21 +221,7 @@ public final class GroupChannel implements FollowerBatcher.Sender {
   /** Runs on the group thread. */
   public void handleResponse(Frame frame) {
     Call call = calls.remove(frame.callId());
-    if (call == null) {
-      return;
-    }
-    if (frame.message() instanceof KeepAlive) {
-      long deadlineNanos = computeDeadline(BULK_TIMEOUT_MILLIS);
-      calls.put(
-          frame.callId(),
-          new Call(
-              call.nodeId,
-              call.requestType,
-              call.lastIndex,
-              call.entryBytes,
-              deadlineNanos,
-              call.callback));
-    } else {
+    if (call != null) {
       call.callback.complete(frame.message(), null);
     }
   }
@@ -179,29 +237,25 @@ public final class GroupChannel implements FollowerBatcher.Sender {
   }
 
   /**
-   * Fails the calls whose deadline has passed. If a heartbeat is lost, the entries sent before it
-   * probably are too, so they do not wait for their longer timeout. Runs on the group thread.
+   * Queries the slow calls, and fails those whose deadline has passed. Runs on the group thread.
    */
   public void expireCalls() {
     long nowNanos = System.nanoTime();
     calls.forEach(
-        (expiredId, expired) -> {
-          if (nowNanos - expired.deadlineNanos < 0) {
-            return;
+        (callId, call) -> {
+          if (call.query != null && nowNanos - call.queryNanos >= 0) {
+            call.queryNanos = computeDeadline(QUERY_INTERVAL_MILLIS);
+            if (isConnected(call.nodeId) && !isSilent(call.nodeId)) {
+              call.deadlineNanos = computeDeadline(SILENCE_TIMEOUT_MILLIS);
+            }
+            sendFrame(call.nodeId, call.lane, new Frame(groupId, callId, false, call.query));
           }
-          calls.forEach(
-              (callId, call) -> {
-                if (callId <= expiredId
-                    && call.nodeId == expired.nodeId
-                    && call.requestType == expired.requestType) {
-                  failCall(
-                      callId,
-                      new InvokeTimeoutException(
-                          "node "
-                              + call.nodeId
-                              + " did not answer before the timeout of the call"));
-                }
-              });
+          if (nowNanos - call.deadlineNanos >= 0) {
+            failCall(
+                callId,
+                new InvokeTimeoutException(
+                    "node " + call.nodeId + " did not answer before the timeout of the call"));
+          }
         });
   }
 
@@ -219,8 +273,15 @@ public final class GroupChannel implements FollowerBatcher.Sender {
             && (request.hasData() || request.getEntriesCount() > 0));
   }
 
+  private static Lane selectLane(Message message) {
+    return isBulk(message) ? Lane.BULK : Lane.CONTROL;
+  }
+
   private void sendFrame(int nodeId, Frame frame) {
-    Lane lane = isBulk(frame.message()) ? Lane.BULK : Lane.CONTROL;
+    sendFrame(nodeId, selectLane(frame.message()), frame);
+  }
+
+  private void sendFrame(int nodeId, Lane lane, Frame frame) {
     transport.send(nodeId, lane, TRANSPORT_CHANNEL, frame.encode());
   }
 

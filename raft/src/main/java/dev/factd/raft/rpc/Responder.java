@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.google.protobuf.Message;
-import dev.factd.raft.proto.ReplicaProtos.KeepAlive;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one request. Any thread may call it. */
@@ -19,6 +18,7 @@ public final class Responder extends RpcRequestClosure {
     this.channel = channel;
     this.callerId = callerId;
     this.callId = callId;
+    channel.recordRequest(callId);
   }
 
   @Override
@@ -37,11 +37,6 @@ public final class Responder extends RpcRequestClosure {
   /** Makes the caller retry later. The response counts as neither a vote nor a sign of life. */
   public void refuse(String reason) {
     run(new Status(RaftError.EBUSY, reason));
-  }
-
-  /** Extends the caller's timeout. */
-  public void sendKeepAlive() {
-    channel.sendResponse(callerId, callId, KeepAlive.getDefaultInstance());
   }
 
   public boolean hasResponded() {

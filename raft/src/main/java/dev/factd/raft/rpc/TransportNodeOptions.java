@@ -20,7 +20,6 @@ public final class TransportNodeOptions extends NodeOptions {
     this.followers = followers;
     this.positions = positions;
     this.mayCampaign = mayCampaign;
-    setRpcDefaultTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
-    setRpcInstallSnapshotTimeout(GroupChannel.BULK_TIMEOUT_MILLIS);
+    setRpcDefaultTimeout(GroupChannel.SILENCE_TIMEOUT_MILLIS);
   }
 }

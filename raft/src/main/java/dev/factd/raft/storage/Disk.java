@@ -58,9 +58,12 @@ public class Disk {
 
   void writeFully(Path file, FileChannel channel, ByteBuffer data, long offset) throws IOException {
     checkSpace(file);
-    for (long position = offset; data.hasRemaining(); ) {
-      position += channel.write(data, position);
-    }
+    DiskOperations.runTimed(
+        () -> {
+          for (long position = offset; data.hasRemaining(); ) {
+            position += channel.write(data, position);
+          }
+        });
   }
 
   /** Returns how long the log's current sync has been running, or 0. */

@@ -58,13 +58,16 @@ public final class DurableFiles {
   }
 
   static void syncChannel(FileChannel channel, boolean includesMetadata) throws IOException {
-    if (injectedSyncDelay.isPositive()) {
-      try {
-        Thread.sleep(injectedSyncDelay);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    }
-    channel.force(includesMetadata);
+    DiskOperations.runTimed(
+        () -> {
+          if (injectedSyncDelay.isPositive()) {
+            try {
+              Thread.sleep(injectedSyncDelay);
+            } catch (InterruptedException _) {
+              Thread.currentThread().interrupt();
+            }
+          }
+          channel.force(includesMetadata);
+        });
   }
 }

@@ -37,4 +37,17 @@ class DiskTest {
 
     assertThat(link).hasSize(FILE_BYTES);
   }
+
+  @Test
+  void unfinishedOperationIsReportedWithItsAge() throws IOException {
+    DiskOperations.runTimed(
+        () -> {
+          long startNanos = System.nanoTime();
+          long elapsedNanos = 0;
+          while (elapsedNanos < 1_000_000) {
+            elapsedNanos = System.nanoTime() - startNanos;
+          }
+          assertThat(DiskOperations.getWaitNanos()).isGreaterThanOrEqualTo(elapsedNanos);
+        });
+  }
 }

@@ -16,6 +16,7 @@ public final class FatalErrors {
   public static void haltProcess(Throwable error) {
     try {
       LOG.error("Stopping the node after a fatal error", error);
+      NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

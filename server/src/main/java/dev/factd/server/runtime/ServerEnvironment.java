@@ -17,6 +17,7 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
+import dev.factd.raft.storage.DiskOperations;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
@@ -154,6 +155,11 @@ public final class ServerEnvironment implements Environment {
   @Override
   public long getSyncWaitNanos() {
     return consensus.getSyncWaitNanos();
+  }
+
+  @Override
+  public long getDiskWaitNanos() {
+    return DiskOperations.getWaitNanos();
   }
 
   @Override

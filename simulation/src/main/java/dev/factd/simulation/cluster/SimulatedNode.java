@@ -22,6 +22,7 @@ import dev.factd.simulation.runtime.SimulatedProcess;
 import dev.factd.simulation.runtime.TimingModel;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
+  private OptionalLong diskStallNanos = OptionalLong.empty();
 
   // The replica that this run opened. It is kept after a removed node has destroyed it.
   private @Nullable Replica rootReplica;
@@ -86,6 +88,16 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public SimulatedProcess.Loop getShardLoop(int shard) {
     return shardLoops.get(shard % shardLoops.size());
+  }
+
+  /** Makes the node report that its disk hangs from now on. Its replicas are not affected. */
+  public void reportDiskStall() {
+    diskStallNanos = OptionalLong.of(nodeLoop.getNanoTime());
+  }
+
+  @Override
+  public long getDiskWaitNanos() {
+    return nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime);
   }
 
   @Override

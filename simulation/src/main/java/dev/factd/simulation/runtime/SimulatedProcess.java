@@ -89,6 +89,7 @@ public final class SimulatedProcess {
     private final Runnable step = this::runNextTask;
     private long pausedUntilNanos;
     private long busyUntilNanos;
+    private long taskDurationNanos;
     private boolean isStepScheduled;
 
     private Loop(String loopName) {
@@ -117,6 +118,11 @@ public final class SimulatedProcess {
       return SimulatedProcess.this.getNanoTime();
     }
 
+    /** Makes each later task occupy this loop for {@code durationNanos} more. */
+    public void setTaskDuration(long durationNanos) {
+      taskDurationNanos = durationNanos;
+    }
+
     public void pause(long durationNanos) {
       scheduler.trace(() -> loopName + " pauses for " + durationNanos / MILLISECOND + " ms");
       pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getTimeNanos() + durationNanos);
@@ -135,7 +141,8 @@ public final class SimulatedProcess {
     private void runNextTask() {
       if (isRunning && pausedUntilNanos <= scheduler.getTimeNanos()) {
         Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
-        busyUntilNanos = scheduler.getTimeNanos() + scheduler.getTiming().runTask(task);
+        busyUntilNanos =
+            scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
         if (scheduler.drawBoolean(stepPauseProbability)) {
           pause(scheduler.drawLogUniform(200 * MICROSECOND, 400 * MILLISECOND));
         }

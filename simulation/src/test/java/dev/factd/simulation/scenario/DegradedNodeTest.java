@@ -8,12 +8,17 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.NodeStatus;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.runtime.Network;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Faults that leave a node running, but slow or partly unreachable. */
 class DegradedNodeTest {
@@ -78,6 +83,37 @@ class DegradedNodeTest {
       context.runFor(3_000);
 
       assertThat(workers).anyMatch(ManualWorker::hasJob);
+    }
+  }
+
+  @Test
+  void leaderThatItsScanSlowsCompletesItBeforeTheHandover() {
+    try (TestCluster context = startCluster(1)) {
+      context.electLeader(SHARD_GROUP, 0);
+      DefineRequest definitions =
+          context.createDefineRequest(IntStream.range(0, 16_000).mapToObj(i -> "f" + i).toList());
+      context.callWithRetries(api -> api.define(definitions));
+      context.runFor(1_000);
+      context.cluster.getNode(1).getShardLoop(0).setTaskDuration(8 * MILLISECOND);
+      context.electLeader(SHARD_GROUP, 1);
+      context.network.setSendDelay(1, 50 * MILLISECOND);
+
+      long staleCount = 0;
+      long degradedScanMillis = 0;
+      while (context.getReplica(1, SHARD_GROUP).isLeader()) {
+        assertThat(context.scheduler.getTimeNanos()).isLessThan(120 * SECOND);
+        NodeStatus status = context.getStatus(1);
+        LeaderStatus leader = status.getShards(0).getLeader();
+        staleCount = Math.max(staleCount, leader.getStaleCount());
+        if (leader.getIsScanning() && status.getDegradation() != Degradation.DEGRADATION_NONE) {
+          degradedScanMillis += 10;
+        }
+        context.runFor(10);
+      }
+
+      assertThat(degradedScanMillis).isPositive();
+      // The last poll may precede the last pages.
+      assertThat(staleCount).isGreaterThan(15_000);
     }
   }
 

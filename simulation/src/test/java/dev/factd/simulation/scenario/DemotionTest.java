@@ -12,6 +12,8 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts while one of three nodes is down. */
 class DemotionTest {
@@ -90,6 +92,8 @@ class DemotionTest {
       context.cluster.crashNode(1);
       assertWaitsForNodeZero(context);
       assertVoters(context, 0, 1, 2);
+
+      startAndWaitUntilReady(context, 0, 1, 2);
     }
   }
 
@@ -101,6 +105,52 @@ class DemotionTest {
       assertVoters(context, 0, 1);
       startAndWaitUntilReady(context, 2);
       assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  @SeededTest
+  void nodeWhoseDiskHangsIsDemotedAndNotReady(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.getNode(1).reportDiskStall();
+      context.network.dropMessages(matchNode(1, ROOT_GROUP, SHARD_GROUP));
+      context.runFor(10_000);
+
+      assertVoters(context, 0, 2);
+      assertThat(getStatus(context, 1).getIsReady()).isFalse();
+      context.cluster.crashNode(2);
+      startAndWaitUntilReady(context, 2);
+    }
+  }
+
+  @SeededTest
+  void nodeThatKeepsFailingToStartIsDemoted(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.waitUntilReady(1);
+      // It sends heartbeats, but never catches up.
+      context.network.dropMessages(matchNode(1, SHARD_GROUP));
+      for (int startCount = 0; startCount < 5; startCount++) {
+        context.cluster.crashNode(1);
+        context.runFor(2_000);
+        context.cluster.startNode(1);
+        context.runFor(1_000);
+      }
+      assertVoters(context, 0, 2);
+
+      context.healNetwork();
+      context.waitUntilReady(1);
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  /** A restarted replica cannot tell this history from one in which its disk is an old copy. */
+  @Test
+  @ExpectedToFail("a restarted voter of three needs both others until the failed one is demoted")
+  void nodeRestartsJustAfterAnotherHasFailed() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+
+      startAndWaitUntilReady(context, 1);
     }
   }
 

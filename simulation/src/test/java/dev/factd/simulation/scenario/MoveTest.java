@@ -6,12 +6,15 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.Members;
+import dev.factd.core.placement.Layouts;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 
 /** Faults while the replica of node 2 is copied to node 3, which gets none of the shard's log. */
@@ -64,15 +67,16 @@ class MoveTest {
   }
 
   @SeededTest
-  void restartOfAllNodesDoesNotWaitForADemotedOne(long seed) {
+  void restartOfAllVotersDoesNotWaitForADemotedOne(long seed) {
     try (TestCluster context = startCluster(seed)) {
       context.cluster.crashNode(1);
       context.runFor(10_000);
       replaceSource(context);
 
-      List.of(0, SOURCE, DESTINATION).forEach(context.cluster::crashNode);
+      // The destination keeps running as a root voter, so the root group does not wait either.
+      List.of(0, SOURCE).forEach(context.cluster::crashNode);
       context.healNetwork();
-      List.of(0, SOURCE, DESTINATION).forEach(context.cluster::startNode);
+      List.of(0, SOURCE).forEach(context.cluster::startNode);
 
       assertThat(context.explainFact("quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
     }
@@ -97,6 +101,20 @@ class MoveTest {
       context.runFor(3_000);
 
       assertThat(context.writeChange(Writer.createPut("rate", 2)).getVersion()).isPositive();
+    }
+  }
+
+  @SeededTest
+  void removedNodeDeletesItsReplicasBeforeItExits(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      context.cluster.getNode(SOURCE).getShardLoop(0).pause(10 * Scheduler.SECOND);
+      context.callWithRetries(api -> api.changeMembership(createReplacement()));
+
+      // A server exits when it saves this layout.
+      context.waitUntil(() -> Layouts.isFormerNode(consensus.getSavedLayout(SOURCE), SOURCE));
+
+      assertThat(consensus.hasLog(SOURCE, SHARD_GROUP)).isFalse();
     }
   }
 

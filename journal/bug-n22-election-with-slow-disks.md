@@ -1,0 +1,16 @@
+# N22: with slow disks an election never ended
+
+**Found by.** an independent tester (a model), on real processes.
+
+**Symptom.** With syncs of 700 ms or 1 s on all nodes, one pause of the leader stopped the cluster, while the term kept rising.
+
+**Cause.** A vote needs three syncs in series. The candidate gave up after 1 to 1.5 s, and so did its call.
+
+**Fix.** From the third election without a leader, `ElectionTrigger` doubles all its timeouts and those of the library, up to 32 s. A request for a vote has
+[no fixed timeout](bug-n20-large-entry-on-slow-link.md). With syncs of 1 s, one run served again after 14.8 s.
+
+**Rejected.** Scaling with the node's own sync time: a candidate does not know that of its voters.
+
+**Cost.** A failover that splits its votes three times in a row takes a second longer.
+
+**Test.** `SlowPeerTest.electionEndsAlthoughEachVoteTakesLongerThanTheElectionTimeout`.

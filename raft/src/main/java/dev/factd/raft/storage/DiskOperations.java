@@ -1,0 +1,30 @@
+package dev.factd.raft.storage;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The writes and syncs that this process is waiting for. Thread-safe. */
+public final class DiskOperations {
+  private static final Map<Thread, Long> START_NANOS_BY_THREAD = new ConcurrentHashMap<>();
+
+  private DiskOperations() {}
+
+  /** Returns how long the oldest unfinished operation has been running, or 0. */
+  public static long getWaitNanos() {
+    long nowNanos = System.nanoTime();
+    return START_NANOS_BY_THREAD.values().stream()
+        .mapToLong(startNanos -> nowNanos - startNanos)
+        .reduce(0, Math::max);
+  }
+
+  /** {@code operation} must be a single write or sync, whose size is bounded. */
+  static void runTimed(Disk.Operation operation) throws IOException {
+    START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
+    try {
+      operation.run();
+    } finally {
+      START_NANOS_BY_THREAD.remove(Thread.currentThread());
+    }
+  }
+}

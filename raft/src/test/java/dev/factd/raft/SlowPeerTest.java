@@ -1,0 +1,93 @@
+package dev.factd.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Calls that take longer than any timeout, each time that they are made. */
+class SlowPeerTest {
+  private static final int LARGE_VALUE_BYTES = 100_000;
+  private static final Duration TRANSMISSION_TIME = Duration.ofSeconds(4);
+
+  @TempDir Path directory;
+  private final FrameHolder frames = new FrameHolder();
+  private final ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
+
+  @AfterEach
+  void stopDelayer() {
+    delayer.shutdownNow();
+  }
+
+  @Test
+  void followerBehindASlowLinkAcknowledgesALargeEntry() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.startVoters();
+      cluster.commitValues(1, 10);
+      delayFrames(
+          cluster,
+          frame -> frame.getMessage().getSerializedSize() > LARGE_VALUE_BYTES,
+          TRANSMISSION_TIME);
+
+      cluster.commitValues(1, LARGE_VALUE_BYTES);
+
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(1).getValues()).hasSize(2);
+    }
+  }
+
+  @Test
+  void followerBehindASlowLinkDownloadsASnapshot() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);
+      cluster.startVoters();
+      cluster.commitUntilLogIsCompacted(0);
+      cluster.commitUntilLogIsCompacted(1);
+      cluster.crashNodes(2);
+      cluster.wipeDisk(2);
+      delayFrames(cluster, frame -> frame.getMessage() instanceof ChunkResponse, TRANSMISSION_TIME);
+
+      cluster.startNodes(2);
+
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(2).loadedSnapshotCount).isPositive();
+    }
+  }
+
+  /** A voter syncs its term and then its vote, after the candidate has synced its own. */
+  @Test
+  void electionEndsAlthoughEachVoteTakesLongerThanTheElectionTimeout() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      delayFrames(
+          cluster,
+          frame -> frame.getMessage() instanceof RequestVoteRequest vote && !vote.getPreVote(),
+          Duration.ofMillis(1_800));
+
+      cluster.startVoters();
+
+      cluster.commitValues(1, 10);
+      assertThat(cluster.committedValues).hasSize(1);
+    }
+  }
+
+  private void delayFrames(
+      TestCluster cluster, Predicate<ReceivedFrame> condition, Duration delay) {
+    frames.holdFrames(condition);
+    cluster.frameInterceptor =
+        frame -> {
+          frames.accept(frame);
+          if (condition.test(frame)) {
+            var _ = delayer.schedule(frame::deliver, delay.toMillis(), TimeUnit.MILLISECONDS);
+          }
+        };
+  }
+}
