@@ -26,8 +26,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is slow or isolated, and has handed over its leaderships."
 
+      # A shard without a running replica has no series of its own.
       - alert: FactdGroupHasNoLeader
-        expr: max by (group) (factd_replica_leader) == 0
+        expr: max by (group) (factd_replica_leader or 0 * factd_shard_exists) == 0
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -19,6 +19,7 @@ public final class Limits {
   public static final int MAX_WAIT_MILLIS = 300_000;
   public static final int MAX_SUBSCRIPTION_COUNT = 1024;
   public static final int MAX_HOLD_POLICY_COUNT = 1024;
+  public static final int MAX_HOLD_MILLIS = 16_000;
 
   /** The functions of one shard that have a stale fact or a worker. */
   public static final int MAX_FUNCTION_COUNT = 16_384;

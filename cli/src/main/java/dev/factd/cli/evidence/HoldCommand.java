@@ -1,5 +1,7 @@
 package dev.factd.cli.evidence;
 
+import dev.factd.protocol.Limits;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.WriteCommand;
 import dev.factd.protocol.Change;
@@ -28,6 +30,10 @@ public final class HoldCommand {
 
     @Override
     protected List<Change> createChanges() {
+      if (duration.toMillis() > Limits.MAX_HOLD_MILLIS) {
+        throw CommandException.createInvalidInput(
+            "DURATION is above " + Limits.MAX_HOLD_MILLIS + "ms, the longest hold of any write");
+      }
       return toChanges(
           HoldPolicy.newBuilder().setPrefix(prefix).setMaxHoldMs((int) duration.toMillis()));
     }

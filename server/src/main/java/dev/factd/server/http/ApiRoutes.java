@@ -73,14 +73,14 @@ final class ApiRoutes {
             "/v1/subscriptions/",
             SUBSCRIBER,
             List.of("prefix", "include_values", "request_id"),
-            this::subscribe),
+            this::subscribe).withoutBody(),
         new Route(
             "DELETE", "/v1/subscriptions/", SUBSCRIBER, List.of("request_id"), this::unsubscribe),
         new Route(
             "POST",
             "/v1/request-ids",
             SUBSCRIBER,
-            call -> sendResult(call, node.createRequestId())),
+            call -> sendResult(call, node.createRequestId())).withoutBody(),
         new Route("POST", "/v1/write", WRITER, this::writeBatch),
         new Route("POST", "/v1/get", READER, this::getBatch),
         new Route("POST", "/v1/define", WRITER, this::defineBatch),

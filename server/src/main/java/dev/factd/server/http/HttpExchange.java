@@ -114,6 +114,17 @@ final class HttpExchange {
     return body.toByteArray();
   }
 
+  /** Reads to the end of the request. Ignoring a body would drop the conditions or options in it. */
+  void requireEmptyBody() throws IOException {
+    isContinueExpected &= HttpUtil.getContentLength(Objects.requireNonNull(request), -1L) != 0;
+    while (hasUnreadBody) {
+      if (isContinueExpected || !readBodyPart().isEmpty()) {
+        throw HttpException.createInvalidArgument(
+            "this request takes no body; its options are query parameters");
+      }
+    }
+  }
+
   private ByteString readBodyPart() throws IOException {
     try {
       HttpConnection.BodyPart part = connection.readBodyPart(bodyDeadlineNanos);

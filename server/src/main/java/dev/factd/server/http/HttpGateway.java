@@ -157,6 +157,9 @@ public final class HttpGateway {
                 .authorize(exchange.getRequestHeaders().get("Authorization"), route.role());
     try (HttpCall call =
         new HttpCall(exchange, route, grant, bodyBudget, responseBudget.createReservation())) {
+      if (!route.hasBody()) {
+ exchange.requireEmptyBody();
+ }
       route.handler().handleCall(call);
     }
   }
