@@ -13,3 +13,6 @@ such a key in Base64.
 **Cost.** An older export with such keys needs `--unusual-keys store`.
 
 **Test.** `AmbiguousFileTest.refusesAnUnusualKeyInEveryFormat` and `exportOfAmbiguousTextImportsUnchanged`.
+
+**What a second tester (a model) found.** A no-break space or a direction mark inside a key still made a second record, and a padded `#N/A` was
+stored. Both are refused now.

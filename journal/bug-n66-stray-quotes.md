@@ -10,3 +10,6 @@
 comma-separated file of two columns, any text with a comma in its last line has that form, so only ditto marks count there.
 
 **Test.** `AmbiguousFileTest.refusesStrayQuotationMarksThatMergeRows`.
+
+**What a second tester (a model) found.** A short row, a section title between the marks, or marks in the key column still merged rows. Only the first
+and last lines are compared now, and in a tab-separated file any quoted cell with a tab and a line break is refused.

@@ -13,3 +13,7 @@ ends without a commit. A blocked input passes its keys on, as a FAILED one does.
 **Cost.** A BLOCKED status between shard leaders carries up to 256 key hashes.
 
 **Test.** `WaitCoverageTest.factsThatWaitForAnUndefinedInputAreItsDependents` and `waitCoversFirstRunThatReadTheOldValue`.
+
+**What a second tester (a model) found.** A blocked input passed on only its failed runs, and not its last commit. Of a batch read, only the first
+blocked input counted, so such a fact is now UNKNOWN. `newFactDependsOnTheLastCommitOfItsBlockedInput` and `factMayDependOnEveryInputOfABatchRead`
+show both.

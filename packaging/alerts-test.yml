@@ -32,14 +32,14 @@ tests:
   - name: a shard without a running replica has no leader
     interval: 1m
     input_series:
-      - { series: 'factd_shard_exists{group="0",instance="a"}', values: 1x20 }
-      - { series: 'factd_shard_exists{group="1",instance="a"}', values: 1x20 }
-      - { series: 'factd_replica_leader{group="0",instance="b"}', values: 1x20 }
+      - { series: 'factd_shard_exists{group="shard-0",instance="a"}', values: 1x20 }
+      - { series: 'factd_shard_exists{group="shard-1",instance="a"}', values: 1x20 }
+      - { series: 'factd_replica_leader{group="shard-0",instance="b"}', values: 1x20 }
     promql_expr_test:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
-          - { labels: '{alertname="FactdGroupHasNoLeader",group="1"}', value: 1 }
+          - { labels: '{alertname="FactdGroupHasNoLeader",group="shard-1"}', value: 1 }
 
   - name: each fault fires its alert
     interval: 1m

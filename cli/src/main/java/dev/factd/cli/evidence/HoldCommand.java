@@ -1,11 +1,11 @@
 package dev.factd.cli.evidence;
 
-import dev.factd.protocol.Limits;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.WriteCommand;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;

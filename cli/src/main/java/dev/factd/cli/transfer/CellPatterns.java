@@ -1,5 +1,6 @@
 package dev.factd.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -34,17 +35,20 @@ final class CellPatterns {
   // Spaces, controls, format characters, and the letters and symbols that have no glyph.
   private static final String INVISIBLE =
       "[\\p{Z}\\p{Cc}\\p{Cf}\\u034f\\u115f\\u1160\\u2800\\u3164\\uffa0]";
+  // People type the two ordinary spaces, and scripts and emoji need the joiners and the tags.
+  private static final String TYPED = "[ \\u3000\\u200c\\u200d\\x{E0020}-\\x{E007F}]";
   private static final Pattern INVISIBLE_CHARACTER =
-      Pattern.compile("^" + INVISIBLE + "|" + INVISIBLE + "\\z|[\\u00ad\\u200b\\u2060\\ufeff]");
+      Pattern.compile("^%1$s|%1$s\\z|(?!%2$s)%1$s".formatted(INVISIBLE, TYPED));
+  private static final CharMatcher PADDING = CharMatcher.whitespace();
 
   private CellPatterns() {}
 
   static boolean isTotalLabel(String text) {
-    return TOTAL_LABEL.matcher(text).matches();
+    return TOTAL_LABEL.matcher(PADDING.trimFrom(text)).matches();
   }
 
   static boolean isFormulaError(String text) {
-    return FORMULA_ERROR.matcher(text).matches();
+    return FORMULA_ERROR.matcher(PADDING.trimFrom(text)).matches();
   }
 
   /** Returns why a key or function name differs from the same name as typed, or null. */

@@ -1,7 +1,6 @@
 package dev.factd.cli.transfer;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Strings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +16,6 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.csv.QuoteMode;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +45,6 @@ final class CsvHeaderFinder {
     this.hasRequiredColumns = hasRequiredColumns;
     this.skipListener = skipListener;
     CSVFormat.Builder builder = CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(true);
-    // With this mode, an empty cell is null unless it is quoted.
-    builder.setQuoteMode(QuoteMode.ALL_NON_NULL);
     if (options.quotes == InputOptions.Quotes.NONE) {
       builder.setQuote(null);
     }
@@ -57,10 +53,6 @@ final class CsvHeaderFinder {
             .chars()
             .mapToObj(delimiter -> builder.setDelimiter((char) delimiter).get())
             .toList();
-  }
-
-  static List<String> getCells(CSVRecord record) {
-    return record.stream().map(Strings::nullToEmpty).toList();
   }
 
   /** Consumes {@code lines} through the header. */
@@ -167,7 +159,7 @@ final class CsvHeaderFinder {
 
   private static List<String> parseCells(String text, CSVFormat format) throws IOException {
     try (CSVParser parser = CSVParser.parse(text, format)) {
-      return parser.stream().findFirst().map(CsvHeaderFinder::getCells).orElse(List.of());
+      return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of());
     } catch (UncheckedIOException _) {
       // The line is a title, or has another delimiter.
       return List.of();

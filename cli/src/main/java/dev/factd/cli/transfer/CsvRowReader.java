@@ -21,6 +21,7 @@ final class CsvRowReader implements RowReader {
   private final TextInput input;
   private final InputOptions options;
   private final RowParser rowParser;
+  private final boolean isExport;
   private final SkipListener skipListener;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
@@ -32,12 +33,17 @@ final class CsvRowReader implements RowReader {
 
   /** Reads through the header. */
   CsvRowReader(
-      TextInput input, InputOptions options, RowParser rowParser, SkipListener skipListener)
+      TextInput input,
+      InputOptions options,
+      RowParser rowParser,
+      boolean isExport,
+      SkipListener skipListener)
       throws IOException {
     BufferedReader lines = new BufferedReader(input, 1 << 16);
     CsvHeaderFinder.Header found =
         new CsvHeaderFinder(options, rowParser::hasRequiredColumns, skipListener).readHeader(lines);
     this.input = input;
+    this.isExport = isExport;
     this.options = options;
     this.rowParser = rowParser;
     this.skipListener = skipListener;
@@ -57,8 +63,11 @@ final class CsvRowReader implements RowReader {
       if (!hasNextRecord(lineNumber)) {
         return null;
       }
-      CSVRecord record = records.next();
-      List<String> cells = CsvHeaderFinder.getCells(record);
+      List<String> cells = records.next().toList();
+      if (isExport) {
+        cellCount = cells.size();
+        return createRow(lineNumber, cells);
+      }
       List<String> names = cells.stream().map(CsvRowReader::normalizeCell).toList();
       if (isHeader(names)) {
         skipRepeatedHeader(lineNumber, names);
@@ -67,7 +76,7 @@ final class CsvRowReader implements RowReader {
           shapeChecker.checkQuotes(lineNumber, cells);
         }
         cellCount = cells.size();
-        return createRow(lineNumber, record, cells);
+        return createRow(lineNumber, cells);
       }
     }
   }
@@ -99,15 +108,18 @@ final class CsvRowReader implements RowReader {
 
   /** Concatenated files repeat their header, and the second may have other columns. */
   private boolean isHeader(List<String> names) {
-    if (rowParser.hasRequiredColumns(names)) {
-      return true;
+    if (options.allowHeaderNames) {
+      return removeTrailingBlanks(names).equals(removeTrailingBlanks(header));
     }
-    for (int column = 0; column < Math.min(names.size(), header.size()); column++) {
-      if (rowParser.isHeaderCell(header.get(column), names.get(column))) {
-        return true;
-      }
-    }
-    return false;
+    int keyIndex = header.indexOf(Columns.KEY);
+    return rowParser.hasRequiredColumns(names)
+        || names.stream().anyMatch(rowParser::isSelectedColumn)
+        || (keyIndex >= 0 && keyIndex < names.size() && names.get(keyIndex).equals(Columns.KEY))
+        || names.stream()
+                .filter(name -> !name.isEmpty() && header.contains(name))
+                .distinct()
+                .count()
+            > 1;
   }
 
   private void skipRepeatedHeader(long lineNumber, List<String> names) {
@@ -115,7 +127,7 @@ final class CsvRowReader implements RowReader {
       throw new SyntaxException(
           "line "
               + lineNumber
-              + ": the header repeats with other columns, or in another order. Import each part as a file of its own. If the line is a record, use JSON Lines.");
+              + ": the header repeats with other columns, or in another order. Import each part as a file of its own. If the line is a record, give --allow-header-names.");
     }
     shapeChecker = new CsvShapeChecker(names, delimiter, rowParser);
     skipListener.onSkippedLine(lineNumber, "it repeats the header");
@@ -125,14 +137,11 @@ final class CsvRowReader implements RowReader {
     return names.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
   }
 
-  private Row createRow(long lineNumber, CSVRecord record, List<String> cells)
-      throws BadRowException {
+  private Row createRow(long lineNumber, List<String> cells) throws BadRowException {
     Map<String, String> cellsByName = new HashMap<>();
-    boolean hasQuotedBlank = false;
     for (int i = 0; i < cells.size(); i++) {
       if (i < header.size() && !header.get(i).isEmpty()) {
         cellsByName.put(header.get(i), cells.get(i));
-        hasQuotedBlank |= header.get(i).equals(Columns.VALUE) && "".equals(record.get(i));
       } else if (!cells.get(i).isEmpty()) {
         throw new BadRowException(
             lineNumber,
@@ -140,6 +149,6 @@ final class CsvRowReader implements RowReader {
                 .formatted(i + 1));
       }
     }
-    return new Row(lineNumber, cellsByName, hasQuotedBlank && header.equals(Columns.EVIDENCE));
+    return new Row(lineNumber, cellsByName);
   }
 }

@@ -44,19 +44,22 @@ final class CsvShapeChecker {
     }
   }
 
-  /** Whether the lines of the row would each have its cell count, if quotation marks were text. */
+  /** Whether the cell's first and last lines would end and begin a row, if quotes were text. */
   private boolean hasMergedRows(List<String> cells, int column) {
     if (!LINE_BREAK.matchesAnyOf(cells.get(column))) {
       return false;
     }
     List<String> lines = LINE_SPLITTER.splitToList(cells.get(column));
-    // A comma is common in a text of several lines, unless its quotes are ditto marks.
-    boolean isProse = delimiter == ',' && cells.size() == 2 && !lines.getFirst().isEmpty();
+    if (delimiter != ',') {
+      return countDelimiters(cells.get(column)) > 0
+          && (delimiter == '\t' || countDelimiters(lines.getLast()) == column);
+    }
+    // Commas are common in a text of several lines, so their counts must fit exactly. One in the
+    // last line proves nothing, unless the quotes are ditto marks.
+    boolean isProse = cells.size() == 2 && column == 1 && !lines.getFirst().isEmpty();
     return !isProse
         && countDelimiters(lines.getFirst()) == cells.size() - 1 - column
-        && countDelimiters(lines.getLast()) == column
-        && lines.subList(1, lines.size() - 1).stream()
-            .allMatch(line -> line.isBlank() || countDelimiters(line) == cells.size() - 1);
+        && countDelimiters(lines.getLast()) == column;
   }
 
   private int countDelimiters(String text) {

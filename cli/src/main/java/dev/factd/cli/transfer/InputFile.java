@@ -20,17 +20,20 @@ final class InputFile {
   private final FileFormat format;
   private final InputOptions options;
   private final RowParser parser;
+  private final boolean isExport;
 
   interface RecordHandler {
     void handleRecord(ImportRecord record) throws BadRowException;
   }
 
-  InputFile(Path file, String displayName, FileFormat format, InputOptions options) {
+  InputFile(Path file, String displayName, FileFormat format, InputOptions options)
+      throws IOException {
     this.file = file;
     this.displayName = displayName;
     this.format = format;
     this.options = options;
     this.parser = new RowParser(options);
+    this.isExport = ExportDetector.isUneditedExport(file);
   }
 
   /**
@@ -62,12 +65,13 @@ final class InputFile {
   }
 
   private void readRecords(SkipListener skipListener, RecordHandler handler) throws IOException {
-    SpreadsheetRowFilter filter = new SpreadsheetRowFilter(options, format, skipListener);
+    SpreadsheetRowFilter filter =
+        new SpreadsheetRowFilter(options, format != FileFormat.JSONL && !isExport, skipListener);
     List<String> errors = new ArrayList<>();
     try (TextInput input = TextInput.open(file, options.charset)) {
       RowReader rows =
           switch (format) {
-            case CSV, TSV -> new CsvRowReader(input, options, parser, skipListener);
+            case CSV, TSV -> new CsvRowReader(input, options, parser, isExport, skipListener);
             case JSONL -> new JsonRowReader(input);
           };
       while (errors.size() < MAX_REPORTED_ERROR_COUNT) {

@@ -60,6 +60,12 @@ final class InputOptions {
   boolean allowUnevenRows;
 
   @Option(
+      names = "--allow-header-names",
+      description =
+          "Import a CSV row that has column names in its cells, unless it equals the header.")
+  boolean allowHeaderNames;
+
+  @Option(
       names = "--unusual-keys",
       paramLabel = "refuse|skip|store",
       description =

@@ -34,7 +34,7 @@ final class JsonRowReader implements RowReader {
       }
     } while (line.isBlank());
     try (JsonParser parser = FACTORY.createParser(line.toCharArray())) {
-      return new Row(lineNumber, parseFields(parser, line), false);
+      return new Row(lineNumber, parseFields(parser, line));
     } catch (JsonProcessingException e) {
       throw new BadRowException(
           lineNumber, "expected one JSON object on each line: " + e.getOriginalMessage());

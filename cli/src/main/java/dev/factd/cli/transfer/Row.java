@@ -7,9 +7,8 @@ import java.util.Map;
  *
  * @param lineNumber the row's first line, from 1
  * @param cells the text of each cell, by normalized column name
- * @param isEmptyValueExported whether the value is an empty, quoted cell below an export's header
  */
-record Row(long lineNumber, Map<String, String> cells, boolean isEmptyValueExported) {
+record Row(long lineNumber, Map<String, String> cells) {
   /** Returns the empty string for a column that the row lacks. */
   String getCell(String column) {
     return cells.getOrDefault(column, "");

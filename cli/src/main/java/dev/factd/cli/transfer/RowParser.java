@@ -54,11 +54,9 @@ final class RowParser {
     return evidenceColumns.contains(name) || definitionColumns.contains(name);
   }
 
-  /** Whether a cell repeats the name of its column, which a record's would not. */
-  boolean isHeaderCell(String column, String normalizedCell) {
-    return column.equals(normalizedCell)
-        && (column.equals(keyColumn)
-            || (column.equals(valueColumn) && !column.equals(Columns.VALUE)));
+  /** Whether --key-column or --value-column has this name. The defaults are common words. */
+  boolean isSelectedColumn(String name) {
+    return (name.equals(keyColumn) || name.equals(valueColumn)) && !Columns.EVIDENCE.contains(name);
   }
 
   ImportRecord parseRow(Row row) throws BadRowException {

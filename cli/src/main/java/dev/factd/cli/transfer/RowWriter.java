@@ -27,9 +27,6 @@ final class RowWriter {
   private static final Pattern BLANK_OR_SEVERAL_ROWS =
       Pattern.compile("(?s)[\\h\\p{Cf}]+|(?=.*[\\r\\n]).*[,\\t].*");
 
-  private static final List<String> KEY_COLUMNS =
-      List.of(Columns.KEY, Columns.KEY + Columns.BASE64_SUFFIX);
-
   private final Writer output;
   private final FileFormat format;
   private final CSVFormat csvFormat;
@@ -40,13 +37,21 @@ final class RowWriter {
     this.output = output;
     this.format = format;
     this.columns = columns;
-    CSVFormat.Builder builder =
-        CSVFormat.RFC4180.builder().setDelimiter(format == FileFormat.TSV ? '\t' : ',');
-    CSVFormat headerFormat = builder.get();
-    csvFormat = builder.setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+    csvFormat = createCsvFormat(format);
     if (format != FileFormat.JSONL) {
-      headerFormat.printRecord(output, columns.toArray());
+      output
+          .append(String.join(csvFormat.getDelimiterString(), columns))
+          .append(csvFormat.getRecordSeparator());
     }
+  }
+
+  /** Quotes every cell that has a value. A parser with this format reads any other as null. */
+  static CSVFormat createCsvFormat(FileFormat format) {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(format == FileFormat.TSV ? '\t' : ',')
+        .setQuoteMode(QuoteMode.ALL_NON_NULL)
+        .get();
   }
 
   void writeEvidence(EvidenceRecord record) throws IOException {
@@ -91,7 +96,7 @@ final class RowWriter {
             || CellPatterns.isFormulaError(text)
             || BLANK_OR_SEVERAL_ROWS.matcher(text).matches()
             || (column.equals(Columns.KEY) && CellPatterns.isTotalLabel(text))
-            || KEY_COLUMNS.contains(CsvRowReader.normalizeCell(text)));
+            || columns.contains(CsvRowReader.normalizeCell(text)));
   }
 
   private void putHints(Map<String, Object> row, String column, List<String> keys) {

@@ -15,14 +15,15 @@ final class SpreadsheetRowFilter {
   private static final Pattern BLANK = Pattern.compile("[\\h\\p{Cf}]*");
 
   private final InputOptions options;
-  private final FileFormat format;
+  private final boolean mayBeFromSpreadsheet;
   private final SkipListener skipListener;
   private final String keyColumn;
   private final String valueColumn;
 
-  SpreadsheetRowFilter(InputOptions options, FileFormat format, SkipListener skipListener) {
+  SpreadsheetRowFilter(
+      InputOptions options, boolean mayBeFromSpreadsheet, SkipListener skipListener) {
     this.options = options;
-    this.format = format;
+    this.mayBeFromSpreadsheet = mayBeFromSpreadsheet;
     this.skipListener = skipListener;
     keyColumn = Columns.normalizeName(options.keyColumn);
     valueColumn = Columns.normalizeName(options.valueColumn);
@@ -30,7 +31,7 @@ final class SpreadsheetRowFilter {
 
   /** Returns false, and tells the listener, if an option says to skip {@code row}. */
   boolean shouldImport(Row row) throws BadRowException {
-    return (format == FileFormat.JSONL || (checkTotal(row) && checkErrors(row) && checkBlank(row)))
+    return (!mayBeFromSpreadsheet || (checkTotal(row) && checkErrors(row) && checkBlank(row)))
         && checkName(row, keyColumn)
         && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
   }
@@ -83,7 +84,6 @@ final class SpreadsheetRowFilter {
     return value == null
         || !BLANK.matcher(value).matches()
         || !hasKey(row)
-        || row.isEmptyValueExported()
         || !row.getCell(valueColumn + Columns.BASE64_SUFFIX).isEmpty()
         || applyMissingValueAction(row, valueColumn, "blank");
   }

@@ -46,7 +46,15 @@ class AmbiguousFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SKU,Cost,Price", "SKU,Cost,Stock", "Article,Price,Stock", "Price,SKU"})
+  @ValueSource(
+      strings = {
+        "SKU,Cost,Price",
+        "SKU,Cost,Stock",
+        "Article,Price,Stock",
+        "Price,SKU",
+        "Article,Cost,Price",
+        "Stock,SKU,Net"
+      })
   void refusesASecondHeaderWithOtherColumns(String header) {
     selectCatalogueColumns();
     assertRefused(
@@ -105,7 +113,8 @@ class AmbiguousFileTest {
         "#DIV/0!",
         "#GETTING_DATA",
         "########",
-        "#Num!"
+        "#Num!",
+        "#N/A\u00a0"
       })
   void refusesAFormulaErrorInAnyImportedColumn(String error) throws IOException {
     for (String text :
@@ -133,7 +142,18 @@ class AmbiguousFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a\u00a0", "a\u202f", "\u200ba", "\ufeffa", "a\u200bb", "a ", "e\u0301"})
+  @ValueSource(
+      strings = {
+        "a\u00a0",
+        "a\u202f",
+        "\u200ba",
+        "\ufeffa",
+        "a\u200bb",
+        "a\u00a0b",
+        "a\u200eb",
+        "a ",
+        "e\u0301"
+      })
   void refusesAnUnusualKeyInEveryFormat(String key) throws IOException {
     assertRefused("key,value\n\"" + key + "\",1\n", "line 2", "--unusual-keys");
     assertRefused(EXPORT_HEADER + "\"" + key + "\",1,,\n", "line 2", "--unusual-keys");
@@ -150,10 +170,28 @@ class AmbiguousFileTest {
     String text = "SKU\tName\tPrice\nchair\t\"Oslo\t80\nlamp\tLamp\t36\nscreen\t24\"\t199\n";
     assertRefused(text, "line 2: the quoted cell in column 2", "--quotes none");
     assertRefused("SKU,Price\nchair,\"\nlamp,\"\n", "line 2: the quoted cell");
+    assertRefused("SKU,Price\n\"chair,80\nlamp,36\nscreen 24\",199\n", "line 2: the quoted cell");
+    assertRefused(text.replace("lamp\tLamp\t36", "Screens"), "line 2: the quoted cell");
     options.quotes = InputOptions.Quotes.NONE;
     assertThat(readEvidence(text)).containsExactly("chair=80", "lamp=36", "screen=199");
     options.quotes = InputOptions.Quotes.STRICT;
     assertThat(readEvidence(text)).containsExactly("chair=199");
+  }
+
+  @Test
+  void uneditedExportOfAnEarlierReleaseImportsWithoutOptions() throws IOException {
+    String text = EXPORT_HEADER + "\"Key\",\"#SALE\",,\n\"Total oil\",\" \",,\n\"b\",,,\"aGk=\"\n";
+    assertThat(readEvidence(text.replace("\n", "\r\n")))
+        .containsExactly("Key=#SALE", "Total oil= ", "b=hi");
+  }
+
+  @Test
+  void optionsImportAnEditedExportWithAmbiguousText() throws IOException {
+    String text = EXPORT_HEADER + "\"Key\",\"#SALE\",,\n\"Total oil \",\"value\",,\n";
+    assertRefused(text, "line 2", "--allow-header-names");
+    options.allowHeaderNames = true;
+    options.totalRows = options.missingValues = options.unusualKeys = Action.STORE;
+    assertThat(readEvidence(text)).containsExactly("Key=#SALE", "Total oil =value");
   }
 
   @Test
@@ -165,7 +203,7 @@ class AmbiguousFileTest {
   @Test
   void valueIsBlankOnlyIfNeitherBase64NorAnExportSaysOtherwise() throws IOException {
     assertThat(readEvidence("key,value,value_base64\na,,aGk=\n")).containsExactly("a=hi");
-    assertThat(readEvidence(EXPORT_HEADER + "\"a\",\"\",,\n")).containsExactly("a=");
+    assertThat(readEvidence(exportRecord("a", ByteString.EMPTY))).containsExactly("a=");
     assertRefused(EXPORT_HEADER + "a,,,\n", "line 2: the value of 'a' is blank");
   }
 

@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param settledClosure what the last settled run read
  * @param requiredInputs the input facts that this run asked for and did not get
- * @param inheritedKeyHashes what the settled runs of the first such input read
- * @param isTruncated whether {@code inheritedKeyHashes} lacks some of those keys
+ * @param inheritedKeyHashes the keys that the first such input depends on
+ * @param isTruncated whether {@code inheritedKeyHashes} lacks some of those keys, or the run asked
+ *     for further inputs with that one
  * @param laterClosure what later runs read or asked for
  * @param isLost whether runs may have read keys that are missing here, under an earlier leader or
  *     beyond the size limit of {@code laterClosure}

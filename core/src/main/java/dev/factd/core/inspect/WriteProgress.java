@@ -65,10 +65,15 @@ final class WriteProgress {
     final LongArrayList remainingHashes = new LongArrayList();
     final LongSet failedHashes = new LongOpenHashSet();
     // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
-    final LongSet undeterminedHashes = new LongOpenHashSet();
+    int undeterminedCount;
+
+    /** Every pass reads the record of an undetermined fact, which costs about 20 probes. */
+    long estimateCost() {
+      return remainingHashes.size() + 20L * undeterminedCount;
+    }
 
     int getStaleCount() {
-      return remainingHashes.size() - failedHashes.size() - undeterminedHashes.size();
+      return remainingHashes.size() - failedHashes.size() - undeterminedCount;
     }
   }
 
@@ -97,7 +102,7 @@ final class WriteProgress {
     } else if (!repairs.hasProcessedRevision(revision)) {
       callback.accept(SCANNING);
     } else if (progress != null
-        && loop.getNanoTime() - passEndNanos < PASS_INTERVAL_NANOS * pass.remainingHashes.size()) {
+        && loop.getNanoTime() - passEndNanos < PASS_INTERVAL_NANOS * pass.estimateCost()) {
       callback.accept(createReply(progress));
     } else {
       callbacks.add(callback);
@@ -159,14 +164,11 @@ final class WriteProgress {
     if (dependence == Dependence.DEPENDENT && repair.failure() != null) {
       pass.failedHashes.add(hash);
     } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
-      pass.undeterminedHashes.add(hash);
+      pass.undeterminedCount++;
     }
   }
 
   private Dependence matchCandidate(long hash, RepairView.Repair repair) {
-    if (repair.isSettled() && previousPass.undeterminedHashes.contains(hash)) {
-      return Dependence.UNKNOWN;
-    }
     if (repair.failure() != null
         ? previousPass.failedHashes.contains(hash)
         : pass.getStaleCount() >= EXACT_COUNT && !unindexedHashes.contains(hash)) {
@@ -215,7 +217,7 @@ final class WriteProgress {
   private ShardProgress createReply(RepairProgress counts) {
     return ShardProgress.newBuilder()
         .setProgress(counts)
-        .setHasUndeterminedFacts(!pass.undeterminedHashes.isEmpty())
+        .setHasUndeterminedFacts(pass.undeterminedCount > 0)
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

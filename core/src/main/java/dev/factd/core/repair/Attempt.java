@@ -13,6 +13,9 @@ final class Attempt {
   /** Input facts that the run asked for while they were not VALID. */
   LongSet requiredInputs = LongSets.EMPTY_SET;
 
+  /** Whether the run asked for several inputs at once, of which only one blocks it at a time. */
+  boolean isBatchRead;
+
   /** The runs that failed or lost their lease. */
   int count;
 

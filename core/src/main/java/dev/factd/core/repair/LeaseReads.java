@@ -197,8 +197,10 @@ final class LeaseReads {
             .limit(Limits.MAX_DIRECT_INPUT_COUNT)
             .toList();
     if (!lease.isSuperseded) {
-      tasks.recordAttempt(
-          task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
+      Attempt attempt =
+          tasks.recordAttempt(
+              task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
+      attempt.isBatchRead = request.getKeysCount() > 1;
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
     }

@@ -120,7 +120,7 @@ final class RunHistory {
             attempt.closure,
             attempt.requiredInputs,
             keyLists.intern(inheritedKeyHashes),
-            isTruncated,
+            isTruncated || attempt.isBatchRead,
             Closure.EMPTY,
             false));
   }
@@ -134,20 +134,20 @@ final class RunHistory {
     }
   }
 
-  /** Adds the keys that the fact's last settled run depends on, up to a limit, to the update. */
-  void describeReads(long hash, InputUpdate.Builder update) {
-    RunReads reads = readsByHash.get(hash);
+  /**
+   * Adds the keys that the fact depends on, up to a limit, to the update. A failure depends only on
+   * its run. A blocked fact will probably read what its last commit read.
+   */
+  void describeReads(FactRecord record, InputUpdate.Builder update) {
+    RunReads reads = readsByHash.get(record.getHash());
     LongSet keyHashes = new LongOpenHashSet(reads.inheritedKeyHashes());
     keyHashes.addAll(reads.requiredInputs());
-    addEntries(reads.settledClosure(), keyHashes);
-    LongSet visitedIds = new LongOpenHashSet();
-    boolean hasAllSegments =
-        term.store()
-            .getSegments()
-            .visitSegments(
-                reads.settledClosure(),
-                id -> keyHashes.size() <= MAX_INHERITED_KEY_COUNT && visitedIds.add(id),
-                (_, encoding) -> addEntries(new Closure(encoding, 0), keyHashes));
+    boolean hasAllSegments = addClosure(reads.settledClosure(), keyHashes);
+    if (update.getStatus() == InputStatus.INPUT_STATUS_BLOCKED) {
+      hasAllSegments &= addClosure(reads.laterClosure(), keyHashes);
+      hasAllSegments &=
+          !record.isCommitted() || addClosure(builder.expandClosure(record), keyHashes);
+    }
     // In a cycle, the lists reach a fixed point only because their order is canonical.
     keyHashes
         .longStream()
@@ -159,6 +159,20 @@ final class RunHistory {
             || reads.isLost()
             || !hasAllSegments
             || keyHashes.size() > MAX_INHERITED_KEY_COUNT);
+  }
+
+  /**
+   * Stops above the limit. Returns false if the shard has dropped one of the closure's segments.
+   */
+  private boolean addClosure(Closure closure, LongSet keyHashes) {
+    addEntries(closure, keyHashes);
+    LongSet visitedIds = new LongOpenHashSet();
+    return term.store()
+        .getSegments()
+        .visitSegments(
+            closure,
+            id -> keyHashes.size() <= MAX_INHERITED_KEY_COUNT && visitedIds.add(id),
+            (_, encoding) -> addEntries(new Closure(encoding, 0), keyHashes));
   }
 
   private static void addEntries(Closure closure, LongSet keyHashes) {

@@ -263,10 +263,10 @@ final class TaskTable implements InputPublisher.Repairs {
       String prefix =
           attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
-      runs.describeReads(task.hash, update);
+      runs.describeReads(record, update);
     } else if (!task.isActive || task.isTooSlow()) {
       update.setLacksInput(attempt != null && attempt.lacksInput && task.inputWait != null);
-      runs.describeReads(task.hash, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
+      runs.describeReads(record, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
     }
   }
 
@@ -306,6 +306,7 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
     attempt.lacksInput = false;
+    attempt.isBatchRead = false;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);

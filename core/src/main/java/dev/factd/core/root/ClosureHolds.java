@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.wire.ClosureHold;
+import dev.factd.protocol.Limits;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * keys are held until one common deadline, because a commit needs its whole closure unchanged.
  */
 final class ClosureHolds {
-  static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(16);
+  static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.MAX_HOLD_MILLIS);
 
   /** A leader repeats its report several times within this time. */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

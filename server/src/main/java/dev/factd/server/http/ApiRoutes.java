@@ -69,18 +69,20 @@ final class ApiRoutes {
             "GET", "/v1/facts", READER, List.of("shard", "prefix", "cursor"), this::scanFacts),
         new Route("GET", "/v1/explain/", READER, this::explainFact),
         new Route(
-            "PUT",
-            "/v1/subscriptions/",
-            SUBSCRIBER,
-            List.of("prefix", "include_values", "request_id"),
-            this::subscribe).withoutBody(),
+                "PUT",
+                "/v1/subscriptions/",
+                SUBSCRIBER,
+                List.of("prefix", "include_values", "request_id"),
+                this::subscribe)
+            .withoutBody(),
         new Route(
             "DELETE", "/v1/subscriptions/", SUBSCRIBER, List.of("request_id"), this::unsubscribe),
         new Route(
-            "POST",
-            "/v1/request-ids",
-            SUBSCRIBER,
-            call -> sendResult(call, node.createRequestId())).withoutBody(),
+                "POST",
+                "/v1/request-ids",
+                SUBSCRIBER,
+                call -> sendResult(call, node.createRequestId()))
+            .withoutBody(),
         new Route("POST", "/v1/write", WRITER, this::writeBatch),
         new Route("POST", "/v1/get", READER, this::getBatch),
         new Route("POST", "/v1/define", WRITER, this::defineBatch),

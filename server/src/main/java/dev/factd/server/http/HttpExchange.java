@@ -114,7 +114,9 @@ final class HttpExchange {
     return body.toByteArray();
   }
 
-  /** Reads to the end of the request. Ignoring a body would drop the conditions or options in it. */
+  /**
+   * Reads to the end of the request. Ignoring a body would drop the conditions or options in it.
+   */
   void requireEmptyBody() throws IOException {
     isContinueExpected &= HttpUtil.getContentLength(Objects.requireNonNull(request), -1L) != 0;
     while (hasUnreadBody) {

@@ -158,8 +158,8 @@ public final class HttpGateway {
     try (HttpCall call =
         new HttpCall(exchange, route, grant, bodyBudget, responseBudget.createReservation())) {
       if (!route.hasBody()) {
- exchange.requireEmptyBody();
- }
+        exchange.requireEmptyBody();
+      }
       route.handler().handleCall(call);
     }
   }

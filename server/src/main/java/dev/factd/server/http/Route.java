@@ -14,11 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param hasBody whether the handler reads the body. By default, that of a PUT or a POST does.
  */
 record Route(
-    String method, String path, @Nullable Role role, List<String> parameterNames, boolean hasBody, Handler handler) {
+    String method,
+    String path,
+    @Nullable Role role,
+    List<String> parameterNames,
+    boolean hasBody,
+    Handler handler) {
 
-  Route(String method, String path, @Nullable Role role, List<String> parameterNames, Handler handler) {
-    this(method, path, role, parameterNames, method.equals("PUT") || method.equals("POST"), handler);
+  Route(
+      String method,
+      String path,
+      @Nullable Role role,
+      List<String> parameterNames,
+      Handler handler) {
+    this(
+        method, path, role, parameterNames, method.equals("PUT") || method.equals("POST"), handler);
   }
+
   Route(String method, String path, @Nullable Role role, Handler handler) {
     this(method, path, role, List.of(), handler);
   }

@@ -84,7 +84,8 @@ public final class MetricsExporter {
     addCounter("write_holds", tags, status.getTotalHeldWriteCount(), "Writes that were held");
     addCounter("write_hold_seconds", tags, status.getTotalHeldMs() / 1e3, "Total hold time");
     for (int shard = 0; shard < status.getTopology().getShardsCount(); shard++) {
-      addFlag("shard_exists", Tags.of("group", Integer.toString(shard)), true, "The cluster has this shard");
+      addFlag(
+          "shard_exists", Tags.of("group", "shard-" + shard), true, "The cluster has this shard");
     }
     addReplica("root", status.getRoot());
     status.getShardsList().forEach(this::addShard);

@@ -103,11 +103,20 @@ final class HttpFramingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE /v1/evidence/rate", "DELETE /v1/facts/quote", "PUT /v1/subscriptions/audit", "GET /v1/list"})
+  @ValueSource(
+      strings = {
+        "DELETE /v1/evidence/rate",
+        "DELETE /v1/facts/quote",
+        "PUT /v1/subscriptions/audit",
+        "GET /v1/list"
+      })
   void routeWithoutABodyRefusesOneBeforeItRuns(String requestLine) throws IOException {
     String head = requestLine + " HTTP/1.1|Host: 127.0.0.1|";
     for (String suffix :
-        List.of("Content-Length: 2||{}", "Transfer-Encoding: chunked||2|{}|0||", "Expect: 100-continue|Content-Length: 2||")) {
+        List.of(
+            "Content-Length: 2||{}",
+            "Transfer-Encoding: chunked||2|{}|0||",
+            "Expect: 100-continue|Content-Length: 2||")) {
       assertThat(sendRequest(head + suffix)).startsWith("HTTP/1.1 400").contains("takes no body");
     }
     assertThat(sendRequest(head + "Content-Length: 2||")).doesNotContain("200 OK");

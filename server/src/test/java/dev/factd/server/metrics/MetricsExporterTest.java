@@ -30,7 +30,7 @@ final class MetricsExporterTest {
     assertThat(renderMetrics().lines())
         .contains(
             "factd_ready 1.0",
-            "factd_shard_exists{group=\"0\"} 1.0",
+            "factd_shard_exists{group=\"shard-0\"} 1.0",
             "factd_lookups_total{status=\"VALID\"} 7.0",
             "factd_lookup_duration_seconds_bucket{le=\"5.0E-4\"} 5",
             "factd_lookup_duration_seconds_bucket{le=\"+Inf\"} 7",

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactStatus;
@@ -28,6 +29,8 @@ import dev.factd.simulation.model.Program;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Waits for the repairs of one write, listings, and the causes that {@code explain} reports. */
 class InspectionTest {
@@ -139,6 +142,23 @@ class InspectionTest {
       assertThat(context.explainFact("tax").getStaleCausesList())
           .extracting(StaleCause::getUsedVersion, StaleCause::getCurrentVersion)
           .containsExactly(tuple(4L, 6L));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A sweep drops the row of a deleted fact, and the stale mark names no key")
+  void explainNamesADeletedInputAfterASweep() {
+    try (TestCluster context = new TestCluster(1, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
+      context.defineFact("price");
+      context.defineFact("quote", Key.ofFact("price"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.deleteFact("price");
+      context.runFor(10_000);
+
+      assertThat(context.explainFact("quote").getStaleCausesList())
+          .extracting(StaleCause::getKey)
+          .contains("price");
     }
   }
 

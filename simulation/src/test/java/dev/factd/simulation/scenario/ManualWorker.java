@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One Work stream whose results the test sends. It reads inputs and sends heartbeats by itself. */
 final class ManualWorker {
@@ -131,9 +132,10 @@ final class ManualWorker {
     return List.copyOf(outcomes);
   }
 
-  void startRead(Job job, Key key) {
+  void startRead(Job job, Key key, Key... furtherKeys) {
     readingJobs.add(job);
     WorkRequest.Builder request = job.createReadRequest(key).toBuilder();
+    Stream.of(furtherKeys).map(Key::toInputKey).forEach(request.getReadsBuilder(0)::addKeys);
     if (readsAllFacts) {
       job.getProgram().steps().stream()
           .map(Program.Step::key)

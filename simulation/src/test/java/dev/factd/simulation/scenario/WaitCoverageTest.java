@@ -26,6 +26,8 @@ import dev.factd.simulation.model.Program;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which facts a wait covers, and which facts are listed as the dependents of a key. */
 class WaitCoverageTest {
@@ -227,6 +229,99 @@ class WaitCoverageTest {
 
       long second = context.putEvidence("rate", 3).getRevision();
       assertThat(waitForRepairs(context, second, 500)).isEqualTo(ONE_STALE);
+    }
+  }
+
+  @SeededTest
+  void factMayDependOnEveryInputOfABatchRead(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineFact("basket");
+      context.defineFact("price", new Program("missing", List.of(), 10, 1));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.startRead(worker.takeJob(), Key.ofFact("undefined"), Key.ofFact("price"), RATE);
+      context.runFor(1_000);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).containsExactly("basket");
+    }
+  }
+
+  @SeededTest
+  void newFactDependsOnTheLastCommitOfItsBlockedInput(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      context.functionVersions.put("total", 1);
+      commitQuote(context);
+      long revision = context.putEvidence("rate", 2).getRevision();
+      context.defineFact(
+          "basket",
+          new Program(
+              "total", List.of(new Program.Read(Key.ofFact("quote"))), 1000, 2_000_000_000));
+      context.runFor(1_000);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate"))
+          .containsExactlyInAnyOrder("quote", "basket");
+      context.functionVersions.put(FUNCTION, 1);
+      assertThat(waitForRepairs(context, revision, 30_000)).isEqualTo(DONE);
+      assertThat(context.lookupFact(0, "basket").getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @SeededTest
+  void undeterminedFactCountsAsFailedOnceItHasFailedOnTheKey(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.putEvidence("vat", INVALID_VALUE);
+      context.defineFact("price", createFailingProgram(RATE, 3_000));
+      List<Program.Step> steps =
+          List.of(
+              new Program.Read(Key.ofFact("price")),
+              new Program.FailIf(Key.ofEvidence("vat"), INVALID_VALUE));
+      context.defineFact("basket", new Program(FUNCTION, steps, 10, 1));
+      context.startWorker();
+      context.waitForStatus("basket", FACT_STATUS_FAILED);
+      deployWorkerVersion(context, UNUSED_VERSION);
+      long revision = context.putEvidence("rate", 2).getRevision();
+      assertThat(waitForRepairs(context, revision, 1_000).getIsDone()).isFalse();
+
+      deployWorkerVersion(context, 1);
+      context.waitForStatus("basket", FACT_STATUS_FAILED);
+
+      assertThat(waitForRepairs(context, revision, 5_000))
+          .isEqualTo(DONE.toBuilder().setFailedCount(1).build());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A new leader lacks what the fact's runs read, and no worker can show it again")
+  void failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 0));
+      deployWorkerVersion(context, UNUSED_VERSION);
+      context.cluster.crashNode(SHARD_LEADER);
+      context.runFor(5_000);
+      context.cluster.startNode(SHARD_LEADER);
+
+      assertThat(waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000))
+          .isEqualTo(DONE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A listing takes a withdrawn fact of unknown dependence for independent")
+  void withdrawnFactIsListedBehindANewFailedInputWithManyKeys() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.defineFact("price", createFailingProgram(RATE, 3_000));
+      context.defineFact("quote");
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.writeChange(
+          createRedefinition(
+              context, "quote", TestCluster.createProgram(10, 1, Key.ofFact("price"))));
+      context.waitForStatus("quote", FACT_STATUS_FAILED);
+
+      assertThat(IntStream.range(0, 10))
+          .allMatch(
+              index -> listDependents(context, KEY_KIND_EVIDENCE, "fee" + index).contains("quote"));
     }
   }
 

@@ -74,6 +74,8 @@ class CommandsTest {
     assertThat(run("get e/a --json").assertStatus(ExitStatus.NOT_FOUND).output())
         .isEqualTo("{\"key\":\"e/a\",\"version\":0}\n");
     runOk("hold set e/ 200ms");
+    assertThat(run("hold set e/ 17s").assertStatus(ExitStatus.INVALID_INPUT).error())
+        .contains("16000ms");
     runOk("hold remove e/");
   }
 

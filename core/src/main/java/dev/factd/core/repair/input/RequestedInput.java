@@ -56,7 +56,7 @@ public final class RequestedInput {
     return failure;
   }
 
-  /** Returns the keys that the last settled run of a FAILED or blocked input read. */
+  /** Returns keys that a FAILED or blocked input depends on. */
   public List<Long> getReadKeyHashes() {
     return readKeyHashes;
   }
