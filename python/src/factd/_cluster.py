@@ -134,7 +134,7 @@ class Cluster:
         with self._lock:
             connection = self._acquire_connection(route)
             stub = connection.channel.unary_unary(SERVICE_PATH + method)
-            future = stub.future(payload, timeout=timeout_s, metadata=self._create_headers(node_id))
+            future = stub.future(payload, timeout=timeout_s, metadata=self._create_headers(connection, node_id))
         return Attempt(self, connection, future, response_type)
 
     def start_stream(
@@ -144,7 +144,7 @@ class Cluster:
         with self._lock:
             connection = self._acquire_connection(address)
             stub = connection.channel.stream_stream(SERVICE_PATH + method)
-            return connection, stub(requests, metadata=self._create_headers(node_id))
+            return connection, stub(requests, metadata=self._create_headers(connection, node_id))
 
     def record_topology(self, topology: Topology) -> None:
         with self._lock:
@@ -159,12 +159,15 @@ class Cluster:
                     address for address in dict.fromkeys(self._addresses + current) if address in current
                 ]
 
-    def _create_headers(self, node_id: int | None) -> list[tuple[str, str]]:
+    def _create_headers(self, connection: Connection, node_id: int | None) -> list[tuple[str, str]]:
         headers = []
         if self.options.token is not None:
             headers.append(("authorization", f"Bearer {self.options.token.strip()}"))
         if self.identity.cluster_uid:
             headers.append(("factd-cluster-uid", str(self.identity.cluster_uid)))
+        if connection.address not in self.options.list_endpoints():
+            # A restored cluster has the same uid, so only a configured endpoint may lead to one.
+            headers.append(("factd-restore-revision", str(self.identity.restore_revision)))
         if node_id is not None:
             headers.append(("factd-node-id", str(node_id)))
         return headers
@@ -221,7 +224,7 @@ class Attempt(Generic[Response]):
             raise identity.convert_error(address, error, is_unary=True) from None
         if isinstance(response, Topology):
             # A node checks the uid of all other calls itself.
-            identity.check_cluster_uid(address, response.cluster_uid)
+            identity.check_cluster_uid(address, response.cluster_uid, response.restore_revision)
         identity.check_response(address, self._future)
         if isinstance(response, Topology):
             self._cluster.record_topology(response)

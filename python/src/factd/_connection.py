@@ -66,12 +66,15 @@ class ClusterIdentity:
 
     def __init__(self) -> None:
         self.cluster_uid = 0
+        self.restore_revision = 0
         self._recovery_epoch = 0
         self._lock = threading.Lock()
 
-    def check_cluster_uid(self, address: str, cluster_uid: int) -> None:
+    def check_cluster_uid(self, address: str, cluster_uid: int, restore_revision: int) -> None:
         with self._lock:
             self.cluster_uid = self.cluster_uid or cluster_uid
+            if cluster_uid == self.cluster_uid:
+                self.restore_revision = max(self.restore_revision, restore_revision)
         if cluster_uid != self.cluster_uid:
             raise create_unavailable(
                 f"{address}: the node has cluster uid {cluster_uid}, and the client was connected to another cluster"

@@ -12,6 +12,13 @@ public final class Headers {
   public static final Metadata.Key<String> CLUSTER_UID =
       Metadata.Key.of("factd-cluster-uid", Metadata.ASCII_STRING_MARSHALLER);
 
+  /**
+   * The {@link Topology#getRestoreRevision} that the client expects, in decimal. A client sends it
+   * to advertised addresses only, so that just its own endpoints can lead it to a restored cluster.
+   */
+  public static final Metadata.Key<String> RESTORE_REVISION =
+      Metadata.Key.of("factd-restore-revision", Metadata.ASCII_STRING_MARSHALLER);
+
   /** The node that must serve the call, in decimal. Any other node relays the call to it. */
   public static final Metadata.Key<String> NODE_ID =
       Metadata.Key.of("factd-node-id", Metadata.ASCII_STRING_MARSHALLER);

@@ -61,6 +61,7 @@ final class NodeChannels implements AutoCloseable {
             .toList();
     Metadata headers = new Metadata();
     headers.put(Headers.CLUSTER_UID, Long.toString(topology.getClusterUid()));
+    headers.put(Headers.RESTORE_REVISION, Long.toString(topology.getRestoreRevision()));
     headers.put(Headers.NODE_ID, Integer.toString(nodeId));
     for (String address : addresses) {
       Optional<Channel> channel = channelsByAddress.computeIfAbsent(address, this::probeAddress);
@@ -84,6 +85,7 @@ final class NodeChannels implements AutoCloseable {
               .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .getTopology(GetTopologyRequest.getDefaultInstance());
       return answer.getClusterUid() == topology.getClusterUid()
+              && answer.getRestoreRevision() == topology.getRestoreRevision()
           ? Optional.of(channel)
           : Optional.empty();
     } catch (StatusException _) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
 import dev.factd.protocol.Topology;
+import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -278,6 +279,10 @@ public final class Cluster {
       setMembers(received);
     }
     updateNodes();
+  }
+
+  ClientInterceptor createInterceptor(String address) {
+    return identity.createInterceptor(settings.endpoints().contains(address));
   }
 
   ClusterIdentity getIdentity() {

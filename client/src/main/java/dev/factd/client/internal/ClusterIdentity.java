@@ -22,21 +22,38 @@ import org.slf4j.LoggerFactory;
  * seen. Every response passes through it. One from another cluster or an older epoch ends its call
  * with UNAVAILABLE. I/O thread only.
  */
-final class ClusterIdentity implements ClientInterceptor {
+final class ClusterIdentity {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
 
   private long clusterUid;
   private long reportedUid;
+  private long restoreRevision;
   private long recoveryEpoch;
 
-  @Override
-  public <Q, R> ClientCall<Q, R> interceptCall(
-      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+  /**
+   * A restored cluster has the same uid, and may run beside the original. So only an endpoint that
+   * {@code isConfigured} can lead this client to it, and no advertised address can.
+   */
+  ClientInterceptor createInterceptor(boolean isConfigured) {
+    return new ClientInterceptor() {
+      @Override
+      public <Q, R> ClientCall<Q, R> interceptCall(
+          MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+        return createCall(method, options, next, isConfigured);
+      }
+    };
+  }
+
+  private <Q, R> ClientCall<Q, R> createCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next, boolean isConfigured) {
     return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         if (clusterUid != 0) {
           headers.put(Headers.CLUSTER_UID, Long.toString(clusterUid));
+        }
+        if (!isConfigured) {
+          headers.put(Headers.RESTORE_REVISION, Long.toString(restoreRevision));
         }
         super.start(new ResponseFilter<>(listener, this, method), headers);
       }
@@ -50,6 +67,7 @@ final class ClusterIdentity implements ClientInterceptor {
       clusterUid = uid;
     }
     if (uid == 0 || uid == clusterUid) {
+      restoreRevision = Math.max(restoreRevision, topology.getRestoreRevision());
       return null;
     }
     if (uid != reportedUid) {

@@ -262,7 +262,7 @@ final class Endpoint {
               ? channelFactory.createBuilder(
                   address, hostAddresses.get(Math.floorMod(++addressIndex, hostAddresses.size())))
               : channelFactory.createBuilder(address);
-      channel = builder.intercept(cluster.getIdentity()).build();
+      channel = builder.intercept(cluster.createInterceptor(address)).build();
       pollTopology();
     }
   }

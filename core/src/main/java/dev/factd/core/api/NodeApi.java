@@ -42,6 +42,9 @@ import java.util.function.Consumer;
 public interface NodeApi {
   int getNodeId();
 
+  /** See {@code Topology.restore_revision}. */
+  long getRestoreRevision();
+
   default CompletableFuture<WriteResponse> write(WriteRequest request) {
     return write(request, Cancellation.NONE);
   }

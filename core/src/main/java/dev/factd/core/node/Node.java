@@ -97,8 +97,7 @@ public final class Node implements NodeApi {
 
   /** Returns the first revision after the last recovery or restore, or 0. */
   public long getRecoveryEpoch() {
-    return Math.max(
-        member.getEvidence().getRecoveryEpoch(), member.getLayout().getRestoreRevision());
+    return Math.max(member.getEvidence().getRecoveryEpoch(), getRestoreRevision());
   }
 
   /** Hands over this node's leaderships, so that its stop needs no election timeout. */
@@ -136,6 +135,11 @@ public final class Node implements NodeApi {
     CompletableFuture<T> result = new CompletableFuture<>();
     Handlers.runHandler(handler, () -> admission.release(amount), result);
     return result;
+  }
+
+  @Override
+  public long getRestoreRevision() {
+    return member.getLayout().getRestoreRevision();
   }
 
   @Override

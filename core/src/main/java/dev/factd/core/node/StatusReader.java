@@ -43,6 +43,7 @@ final class StatusReader {
         Topology.newBuilder()
             .setNodeId(member.getConfig().nodeId())
             .setClusterUid(layout.getClusterUid())
+            .setRestoreRevision(layout.getRestoreRevision())
             .setFoundingShardCount(layout.getFoundingShardCount())
             .setTargetShardCount(layout.getTargetShardCount())
             .addAllLostShards(member.controller.lostShards.listLostShards(layout))

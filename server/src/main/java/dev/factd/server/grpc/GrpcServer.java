@@ -89,6 +89,7 @@ public final class GrpcServer implements Closeable {
             .intercept(new RecoveryEpochInterceptor(recoveryEpoch))
             .intercept(relay)
             .intercept(streamLimiter)
+            .intercept(new RestoreInterceptor(node::getRestoreRevision))
             .intercept(new ClusterUidInterceptor(clusterUid))
             .intercept(new AuthorizationInterceptor(authorizer))
             .build();

@@ -89,6 +89,11 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
+  public long getRestoreRevision() {
+    return node.getRestoreRevision();
+  }
+
+  @Override
   public int getNodeId() {
     return node.getNodeId();
   }
