@@ -28,6 +28,7 @@ final class NoticeValidator implements Validator {
         }
       }
     }
+    history.run.subscriptions.forEach(subscription -> checkOrder(history, subscription));
     for (Lookup lookup : history.lookups) {
       long announcedVersion = history.getAnnouncedVersion(lookup);
       if (history.getReflectedVersion(lookup) < announcedVersion) {
@@ -36,6 +37,26 @@ final class NoticeValidator implements Validator {
             "version " + announcedVersion + " was announced before the lookup began",
             lookup,
             String.valueOf(history.commits.get(announcedVersion)));
+      }
+    }
+  }
+
+  /** Notices may repeat, but the first copies of a fact's notices arrive in version order. */
+  private static void checkOrder(FactHistory history, Subscription subscription) {
+    Notice previous = null;
+    for (Commit commit : history.commits.values()) {
+      Notice first = null;
+      for (Notice notice : commit.notices) {
+        if (notice.subscriber() == subscription.subscriber()
+            && (first == null || Times.isBefore(notice.receiveNanos(), first.receiveNanos()))) {
+          first = notice;
+        }
+      }
+      if (first != null) {
+        if (previous != null && Times.isBefore(first.receiveNanos(), previous.receiveNanos())) {
+          history.report(P4_NOTICE, "a notice overtook that of an older version", first, previous);
+        }
+        previous = first;
       }
     }
   }

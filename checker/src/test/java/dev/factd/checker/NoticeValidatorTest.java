@@ -37,6 +37,22 @@ class NoticeValidatorTest extends HistoryFixture {
   }
 
   @Test
+  void detectsNoticeThatOvertakesAnOlderOne() throws IOException {
+    addWrite(RATE, 2, 100, 2);
+    addWrite(RATE, 3, 200, 3);
+    addNotice(COST, 3, 3, 240);
+    addNotice(COST, 2, 2, 250);
+    assertBrokenRules(Rule.P4_NOTICE);
+  }
+
+  @Test
+  void acceptsRepeatedNoticeAfterANewerOne() throws IOException {
+    addRepairedChange();
+    addNotice(COST, 1, 1, 500);
+    assertLegal();
+  }
+
+  @Test
   void detectsConflictingNotices() throws IOException {
     addWrite(OTHER_RATE, 2, 100, 2);
     addNotice(COST, 1, 2, 500);

@@ -173,7 +173,8 @@ final class FactLister {
     if (repair != null) {
       fact.setRepairState(repair.state())
           .addAllWaitsFor(Iterables.limit(repair.waitsFor(), MAX_WAITS_FOR_COUNT));
-      if (repair.failure() != null) {
+      // A fact is FAILED only once its withdrawal has applied, so that it has that version.
+      if (repair.failure() != null && !record.hasValue()) {
         fact.setStatus(FactStatus.FACT_STATUS_FAILED).setFailureMessage(repair.failure());
       }
     }

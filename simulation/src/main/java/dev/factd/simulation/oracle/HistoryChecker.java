@@ -216,6 +216,9 @@ public final class HistoryChecker {
                       commit.evaluation().closure, commit.notice().getRevision(), History.NEVER)
                   .anyMatch(write -> write.start.timeNanos() <= lookup.endNanos()),
           () -> "no write made " + commit + " stale before " + lookup);
+      P4_NOTICE_IS_DELIVERED.check(
+          lookup.result().getStatus() != FactStatus.FACT_STATUS_FAILED || !commit.hasValue(),
+          () -> "no withdrawal of " + commit + " preceded " + lookup);
     }
     STATUS_IS_JUSTIFIED.check(
         lookup.result().getStatus() == FactStatus.FACT_STATUS_NOT_FOUND
