@@ -1,0 +1,24 @@
+# R21: checks that could not fail
+
+**Found by** an independent reviewer (a model), by reading. The suite had passed with about a hundred bugs in the product.
+
+| Gap | Change | Shown by |
+| --- | --- | --- |
+| The simulation discarded the answers of waits and listings. | Random seeds send both, and `InspectionChecker` compares them with the recomputed closures. Lookups before and after a call tell which version a fact had during it. | The mutations `wait-*` and `listing-*` |
+| A seed that stalled skipped its history check. | The oracle checks what the answered writes determine. | `IncompleteHistoryTest` |
+| No check required a withdrawal at the time of a failure. | In the simulation, a FAILED answer must not carry the version of a value. | `listing-precedes-withdrawal` |
+| The checker ignored the order of notices. | The first copies of a fact's notices must arrive in version order. | `NoticeValidatorTest` |
+| The simulation counted a kill or a cut link that it had skipped. | It counts only injected faults. | |
+
+**The bug that this found.** A listing reported a fact as FAILED, with the version of its old commit, while the withdrawal was still being
+replicated. Lookups and scans did not. The listing now says STALE until the withdrawal has applied.
+
+**Still unchecked**
+
+- Dependence through a failed or blocked run. The oracle does not know which run a leader remembers, because broken workers fail without reading.
+  `WaitCoverageTest` and `ListingCompletenessTest` cover it with fixed scenarios.
+- Recovery epochs in random seeds.
+- On real processes, the checker requires no withdrawal, and allows an old notice to repeat after a newer one: a history does not say when a
+  consumer restarted. It has no rule for function timeouts, which `LeaseProbe` tests directly.
+
+**Cost.** None in the product.

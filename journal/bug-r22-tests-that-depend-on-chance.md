@@ -1,0 +1,26 @@
+# R22: tests that depended on chance, or had been weakened
+
+**Found by** an independent reviewer (a model), by reading, and in one CI log with "Address already in use".
+
+| Dependence | Change |
+| --- | --- |
+| A stall of 250 ms starts an election, which voids leases. | `Elections.runInOneTerm` repeats a scenario, up to five times, only for `UnplannedElectionException`. That is thrown for a rejection after a term has changed, or after the assertions that must hold across an election. |
+| A topology may come from a node that lags. | Tests ask the replicas for a leader, and assert on the topology that they waited for. |
+| Another process takes a port between its probe and the node's start. | `startAndWait` moves a new cluster to other ports (`PortConflictTest`). Probes no longer listen, since a spawned process briefly holds a copy of each socket. |
+| `ChurnTest` required progress in each 10 s. | A period also needs its 2,000 rounds of lookups, so it is longer only on a host that cannot keep up. |
+| A storm of `BenchCommandTest` could be sent late in its fault. | The bound counts from the time at which it was due. |
+| A script's cleanup signalled the ids of jobs that had ended. | It signals running jobs only. |
+| `NodeFaultTest` took any timeout as a refusal. | It sends single requests without an SDK, asserts the node's message, and repeats them as a control after the fault. |
+
+| Missing test | Now |
+| --- | --- |
+| `ShardCallsTest`: the resends of a waiting lookup | `ForwardedLookupTest` |
+| `NodeHealthTest`: a timeout shrinks again | `TickTimeoutTest` |
+| The late withdrawal, the silent stream and the shed change of [0.4.0](verification-0.4.0.md) | `WithdrawalTest`, `WorkerLossTest` and `WriteTest` |
+
+**Left as it is**
+
+- A run of `factd verify` or `factd bench` must still check every operation. The checker gives up only after 20,000 explanations of one answer
+  have failed, and a wrong answer would look the same.
+- A handover must still end within the server's 5 s, and `WriteTest.slowRefusalIsNotRetriedIntoAnUnknownOutcome` fails after a stall of 10 s, up from 4 s.
+- A node that restarts needs its old ports. The blocks are below Linux's default range of ephemeral ports.
