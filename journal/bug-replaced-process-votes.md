@@ -12,8 +12,11 @@ node that restarts catches up with the other voters first.
 
 **Rejected.** A storage UUID would catch this only if the successor's directory was empty, and not if it was a clone or the same network volume.
 
-**Remaining.** A node that reached the successor only through a relay does not know of it. A machine that is reverted to a snapshot of its memory keeps its process id.
+**Incomplete first fix.** It checked only direct connections. An independent reviewer (a model) lost the write again: a node that had just started, and so knew no
+successor, relayed for the old process. A relayed frame now names its origin's process, and its receiver applies and updates the same list.
 
-**Cost.** A replaced process must be restarted before it is accepted again.
+**Remaining.** A machine that is reverted to a snapshot of its memory keeps its process id.
 
-**Test.** `PeerTransportTest.refusesAProcessThatReturnsAfterAnotherHadItsAddress`, `ProcessHistoryTest`.
+**Cost.** A replaced process must be restarted before it is accepted again. A relayed frame has 8 more bytes.
+
+**Test.** `PeerTransportTest.refusesAProcessThatReturnsAfterAnotherHadItsAddress`, `PeerTransportTest.refusesAProcessWhoseSuccessorItHeardOnlyThroughARelay`, `ProcessHistoryTest`.

@@ -17,6 +17,7 @@ final class FrameRouter implements RouteTable.Links {
   private static final int PROBE_BYTES = 1 + Long.BYTES;
 
   private final int nodeId;
+  private final long processId;
   private final ClusterUid clusterUid;
   private final PeerTable peers;
   private final RouteTable routes = new RouteTable(this);
@@ -30,6 +31,7 @@ final class FrameRouter implements RouteTable.Links {
   FrameRouter(TransportContext transport, PeerTable peers) {
     this.nodeId = transport.config().nodeId();
     this.clusterUid = transport.clusterUid();
+    this.processId = transport.processId();
     this.peers = peers;
   }
 
@@ -75,7 +77,7 @@ final class FrameRouter implements RouteTable.Links {
         lane,
         nextHopId == targetId
             ? frame
-            : new Envelope(nodeId, clusterUid.getValue(), targetId, frame.channel())
+            : new Envelope(nodeId, clusterUid.getValue(), processId, targetId, frame.channel())
                 .wrapPayload(frame.payload()));
   }
 
@@ -105,7 +107,8 @@ final class FrameRouter implements RouteTable.Links {
       if (envelope.originId() == senderId && !isRelayDisabled) {
         sendOnLink(envelope.targetId(), hello.lane(), frame);
       }
-    } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())) {
+    } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())
+        && peers.admitRelayedProcess(envelope, hello.lane())) {
       deliverFrame(envelope.originId(), senderId, envelope.unwrapFrame(frame));
     }
   }

@@ -56,6 +56,17 @@ final class PeerTable {
     }
   }
 
+  /**
+   * Applies the rules of {@link #verifyProcess} to the origin of a relayed frame. The relay may not
+   * know which process is the newest, and this node may hear a new one only through the relay.
+   */
+  boolean admitRelayedProcess(Envelope envelope, Lane lane) {
+    Peer peer = peers.get(envelope.originId());
+    return peer != null
+        && !peer.getLink(lane).isConnectedToOtherProcess(envelope.originProcessId())
+        && peer.getProcesses().admitProcess(envelope.originProcessId(), System.nanoTime());
+  }
+
   boolean isConfigured(int nodeId) {
     return configuredIds.contains(nodeId);
   }

@@ -7,7 +7,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The processes that have answered at one node's address. Thread-safe.
+ * The processes that have answered at one node's address, or have sent as it through a relay.
+ * Thread-safe.
  *
  * <p>A suspended process may resume after another has replaced it. It has not restarted, so it
  * would vote and answer without the entries that its successor has acknowledged.
@@ -23,14 +24,29 @@ final class ProcessHistory {
   synchronized void recordHello(Hello hello, long attemptNanos, long nowNanos)
       throws ProtocolException {
     verifyIsNotReplaced(hello);
+    recordProcess(hello.processId(), attemptNanos, nowNanos);
+  }
+
+  /** Returns false for a replaced process. One that is new replaces all others. */
+  synchronized boolean admitProcess(long processId, long nowNanos) {
+    if (replacedProcessIds.contains(processId)) {
+      return false;
+    }
+    if (!firstHelloNanosByProcess.containsKey(processId)) {
+      recordProcess(processId, nowNanos, nowNanos);
+    }
+    return true;
+  }
+
+  private void recordProcess(long processId, long attemptNanos, long nowNanos) {
     firstHelloNanosByProcess.forEach(
-        (processId, helloNanos) -> {
-          if (processId != hello.processId() && helloNanos - attemptNanos < 0) {
-            replacedProcessIds.add(processId);
+        (otherId, helloNanos) -> {
+          if (otherId != processId && helloNanos - attemptNanos < 0) {
+            replacedProcessIds.add(otherId);
           }
         });
     firstHelloNanosByProcess.keySet().removeIf(replacedProcessIds::contains);
-    firstHelloNanosByProcess.putIfAbsent(hello.processId(), nowNanos);
+    firstHelloNanosByProcess.putIfAbsent(processId, nowNanos);
   }
 
   void verifyIsNotReplaced(Hello hello) throws ProtocolException {

@@ -325,7 +325,7 @@ final class PeerTransportTest {
     String address = formatAddress(reservePort());
     node.transport.getClusterUid().learnValue(7);
     node.transport.setPeerAddresses(Map.of(1, address, 2, address));
-    Frame relayed = new Envelope(1, originClusterUid, 0, CHANNEL).wrapPayload(new byte[0]);
+    Frame relayed = new Envelope(1, originClusterUid, 5, 0, CHANNEL).wrapPayload(new byte[0]);
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       writeFrames(
           socket,
@@ -373,6 +373,43 @@ final class PeerTransportTest {
     node.waitForEvent("refused 0");
 
     assertIsRefused(node, hello);
+    String relayAddress = formatAddress(reservePort());
+    node.transport.setPeerAddresses(Map.of(0, formatAddress(port), 2, relayAddress));
+    assertThat(relayFrames(node, relayAddress, hello.processId())).isEmpty();
+  }
+
+  @Test
+  void refusesAProcessWhoseSuccessorItHeardOnlyThroughARelay() throws Exception {
+    TestNode node = new TestNode(1);
+    String address = formatAddress(reservePort());
+    node.transport.setPeerAddresses(Map.of(0, address, 2, address));
+
+    assertThat(relayFrames(node, address, 7)).containsExactly(7L);
+    assertThat(relayFrames(node, address, 8, 7, 8)).containsExactly(8L, 8L);
+
+    assertIsRefused(node, new Hello("test", 0, 0, 7, Lane.BULK, address));
+  }
+
+  /** Relays a frame of each process of node 0 through node 2, and returns those that arrive. */
+  private static List<Long> relayFrames(TestNode node, String relayAddress, long... processIds)
+      throws IOException, InterruptedException {
+    List<Frame> frames = new ArrayList<>();
+    for (long processId : processIds) {
+      byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(processId).array();
+      frames.add(new Envelope(0, 0, processId, 1, CHANNEL).wrapPayload(payload));
+    }
+    frames.add(new Frame(CHANNEL, new byte[0]));
+    try (Socket socket = new Socket(LOOPBACK, node.port)) {
+      Hello hello = new Hello("test", 0, 2, 0, Lane.BULK, relayAddress);
+      writeFrames(socket, hello, frames.toArray(Frame[]::new));
+      List<Long> arrivedIds = new ArrayList<>();
+      for (Message message = node.messages.take();
+          message.senderId() == 0;
+          message = node.messages.take()) {
+        arrivedIds.add(message.payload().getLong());
+      }
+      return arrivedIds;
+    }
   }
 
   private static void assertIsRefused(TestNode node, Hello hello) throws IOException {
