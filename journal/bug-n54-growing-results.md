@@ -7,6 +7,10 @@
 **Fix.** The monitor adds the change of the large records since the last collection. `CommitWriter` admits the growth of the whole record and its segment in bytes (see N53).
 A result that fits only once earlier ones are reported runs again after 500 ms, and one that does not fit makes its fact FAILED, without counting against the worker.
 
-**Cost.** Near the level, a function may run twice.
+**The first fix was not enough.** The tester's script passed, but a second write, which only replaced the large values, then killed all three nodes at 90% of the heap. Each of nine
+shards could have 32 MiB of unapplied entries, and a slot 128 results. The heap's level is now 80%, the shards share 1/32 of it for entries, and a slot prefetches 256 KiB of results.
+The nodes then survived that write, and restarts of one and of all nodes, with values of 64 KiB and of 1 MB.
 
-**Tests.** `MemoryAdmissionTest.resultsWithinOneHeartbeatShareTheFreeMemory` and `MemoryMonitorTest.largeRecordsCountBeforeTheNextCollection`.
+**Cost.** Near the level, a function may run twice. Large values fill 80% of the heap instead of 90%, and have less pipelining on a small heap.
+
+**Tests.** `MemoryAdmissionTest.resultsWithinOneHeartbeatShareTheFreeMemory`, `MemoryMonitorTest.largeRecordsCountBeforeTheNextCollection`, `HeapAdmissionTest` and `LeaseWindowTest`.

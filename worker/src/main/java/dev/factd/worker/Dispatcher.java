@@ -54,6 +54,7 @@ final class Dispatcher {
   private final Queue<Task> computedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unflushedCount = new AtomicInteger();
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
+  private final ResultBudget resultBudget = new ResultBudget();
   private final HeldLeases leases;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -82,7 +83,7 @@ final class Dispatcher {
     streams =
         new StreamSet<>(
             cluster, this::openStream, status -> stop(FactdException.fromStatus(status)));
-    leases = new HeldLeases(cluster, hello, queue, streams, listener);
+    leases = new HeldLeases(cluster, hello, queue, streams, resultBudget, listener);
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
   }
 
@@ -122,9 +123,14 @@ final class Dispatcher {
 
   /**
    * Hands a task back from a slot thread. Results make room for new leases, so they are sent when
-   * they outnumber the queued leases, or else at the next tick.
+   * they outnumber the queued leases, or else at the next tick. Blocks while too many have no
+   * outcome.
    */
   void submitResult(Task task) {
+    resultBudget.submitResult(task, () -> queueResult(task));
+  }
+
+  private void queueResult(Task task) {
     computedTasks.add(task);
     if (task.isUrgent()) {
       cluster.execute(() -> flushUrgentResult(task));

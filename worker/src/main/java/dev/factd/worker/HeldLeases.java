@@ -32,6 +32,7 @@ final class HeldLeases {
   private final StreamSet<WorkStream> streams;
 
   private final @Nullable Consumer<Attempt> listener;
+  private final ResultBudget resultBudget;
   private final ShardLeaders leaders;
   private final Map<Task.Id, Task> tasks = new HashMap<>();
 
@@ -46,10 +47,12 @@ final class HeldLeases {
       WorkerHello hello,
       TaskQueue queue,
       StreamSet<WorkStream> streams,
+      ResultBudget resultBudget,
       @Nullable Consumer<Attempt> listener) {
     this.hello = hello;
     this.queue = queue;
     this.streams = streams;
+    this.resultBudget = resultBudget;
 
     this.listener = listener;
     leaders = new ShardLeaders(cluster, this::abandonEarlierTerms);
@@ -207,6 +210,7 @@ final class HeldLeases {
     if (tasks.remove(task.id) == null) {
       return;
     }
+    resultBudget.releaseResult(task);
     task.grantingStream.leaseCount--;
     unfinishedCount -= task.sentNanos == 0 ? 1 : 0;
     if (listener != null) {

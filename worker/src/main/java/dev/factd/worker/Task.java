@@ -57,6 +57,9 @@ final class Task {
 
   int rerunCount;
 
+  /** The bytes of the result that count toward the {@link ResultBudget}. */
+  int countedBytes;
+
   /** The stream whose outcome is awaited. */
   @Nullable WorkStream resultStream;
 

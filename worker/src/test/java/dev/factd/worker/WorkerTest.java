@@ -26,6 +26,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +108,35 @@ class WorkerTest {
                             .setKey("key" + counter)
                             .addAllInputs(List.of(inputs))))
             .build());
+  }
+
+  @Test
+  void slotComputesNoFurtherLeaseWhileTooManyResultBytesLackAnOutcome() throws Exception {
+    ByteString value = ByteString.copyFrom(new byte[1 << 20]);
+    int count = (int) (ResultBudget.MAX_BYTES / value.size());
+    startWorker(1, context -> value);
+    List<FakeEndpoint.Exchange<WorkRequest, WorkResponse>> unanswered = new ArrayList<>();
+    for (int counter = 1; counter <= count; counter++) {
+      unanswered.add(takeCommit(counter));
+    }
+
+    grantLease(1, count + 1);
+
+    assertThat(getResult(takeResults()).getKind()).isEqualTo(ResultKind.RESULT_KIND_RELEASE);
+    unanswered.forEach(exchange -> answerResults(exchange, Outcome.OUTCOME_ACCEPTED));
+    assertThat(getResult(takeCommit(count + 2)).getValue()).isEqualTo(value);
+  }
+
+  /** Grants a lease until the worker runs it. The worker releases one that waits for 100 ms. */
+  private FakeEndpoint.Exchange<WorkRequest, WorkResponse> takeCommit(long counter)
+      throws InterruptedException {
+    for (long attempt = 0; ; attempt++) {
+      grantLease(1, counter + 1_000 * attempt);
+      var exchange = takeResults();
+      if (getResult(exchange).getKind() == ResultKind.RESULT_KIND_COMMIT) {
+        return exchange;
+      }
+    }
   }
 
   private FakeEndpoint.Exchange<WorkRequest, WorkResponse> takeResults()

@@ -34,6 +34,9 @@ public final class LeaderLog {
     void onFactApplied(long hash);
 
     void onEntryApplied();
+
+    /** Returns the size of the unapplied entries at which the log is full. */
+    long getMaxBytesInFlight();
   }
 
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -44,8 +47,6 @@ public final class LeaderLog {
   private static final long AWAITED_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 
   private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
 
@@ -130,7 +131,8 @@ public final class LeaderLog {
   }
 
   public boolean isFull() {
-    return bytesInFlight + entry.getLength() + notices.getByteCount() >= MAX_BYTES_IN_FLIGHT;
+    return bytesInFlight + entry.getLength() + notices.getByteCount()
+        >= listener.getMaxBytesInFlight();
   }
 
   public NoticeBatcher getNotices() {

@@ -18,6 +18,10 @@ public final class MemoryAdmission {
 
   // Covers the application on a follower, its next heartbeat, and the gossip of that heartbeat.
   private static final int UNREPORTED_UPDATE_COUNT = 5;
+  private static final long MIN_LOG_BYTES = 2 << 20;
+  private static final long MAX_LOG_BYTES = 32 << 20;
+  // A node has about three copies of an unapplied entry, which then take a tenth of its heap.
+  private static final int LOG_HEAP_DIVISOR = 32;
 
   /** {@code isTemporary} if the step fits unless the unreported steps have used the memory. */
   public record Refusal(String reason, boolean isTemporary) {}
@@ -32,9 +36,10 @@ public final class MemoryAdmission {
   private MemorySize endedSize = MemorySize.ZERO;
   private MemorySize unreportedSize = MemorySize.ZERO;
   private int nodeCount;
+  private volatile long maxLogBytes = MAX_LOG_BYTES;
 
-  /** Call once in each heartbeat interval. */
-  public synchronized void update(MemoryReports reports) {
+  /** Call once in each heartbeat interval. {@code replicaCount} is that of this node. */
+  public synchronized void update(MemoryReports reports, int replicaCount) {
     nodeCount = reports.getNodeCount();
     headrooms.clear();
     reports.forEachLimit(
@@ -48,11 +53,20 @@ public final class MemoryAdmission {
                     (first, second) -> first.byteCount() <= second.byteCount() ? first : second);
           }
         });
+    long heapBytes = reports.findSmallestHeapBytes();
+    maxLogBytes =
+        Math.clamp(
+            heapBytes / LOG_HEAP_DIVISOR / Math.max(1, replicaCount), MIN_LOG_BYTES, MAX_LOG_BYTES);
     endedSizes.add(endedSize);
     endedSize = MemorySize.ZERO;
     if (endedSizes.size() > UNREPORTED_UPDATE_COUNT) {
       unreportedSize = unreportedSize.minus(endedSizes.remove());
     }
+  }
+
+  /** Returns the bytes that one shard may have logged and not yet applied. */
+  public long getMaxLogBytes() {
+    return maxLogBytes;
   }
 
   /** Whether any node refuses new data. */

@@ -7,23 +7,30 @@ import java.util.Locale;
 /** The share of a memory limit up to which a kind of step is admitted, lowest first. */
 public enum MemoryLevel {
   /** New facts and keys, much longer evidence values, and moves that only balance the nodes. */
-  NEW_DATA(75),
+  NEW_DATA(75, 75),
   /** The rebuild of a replica, and a split. */
-  REPLICA(85),
+  REPLICA(85, 80),
   /** Longer values and results. */
-  GROWTH(90),
+  GROWTH(90, 80),
   /** Values and results that are longer by at most {@link #MAX_VARIATION_BYTES}. */
-  VARIATION(93);
+  VARIATION(93, 83);
 
   public static final int MAX_VARIATION_BYTES = 64;
 
   // A step may end this far above its level. A node therefore reaches the level, and reports it.
   private static final int OVERSHOOT_PERCENT = 1;
 
-  private final int percent;
+  private final int offHeapPercent;
+  // The heap also needs room for garbage, and for the values that are on their way.
+  private final int heapPercent;
 
-  MemoryLevel(int percent) {
-    this.percent = percent;
+  MemoryLevel(int offHeapPercent, int heapPercent) {
+    this.offHeapPercent = offHeapPercent;
+    this.heapPercent = heapPercent;
+  }
+
+  private int getPercent(MemoryLimit limit) {
+    return limit.getKind() == MemoryLimit.Kind.KIND_HEAP ? heapPercent : offHeapPercent;
   }
 
   /** Returns the level of a value or result that grows by {@code addedBytes}. */
@@ -35,6 +42,7 @@ public enum MemoryLevel {
   long getHeadroomBytes(MemoryLimit limit) {
     // Values may use the memory that is expected, which is partly meant for them.
     long usedBytes = limit.getUsedBytes() + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
+    int percent = getPercent(limit);
     return usedBytes >= limit.getLimitBytes() * percent / 100
         ? 0
         : limit.getLimitBytes() * (percent + OVERSHOOT_PERCENT) / 100 - usedBytes;
@@ -49,7 +57,11 @@ public enum MemoryLevel {
           case KIND_TOTAL, UNRECOGNIZED -> "the off-heap memory of its machine or container";
         };
     return String.format(
-        Locale.ROOT, "over %d%% of %s (%d MiB)", percent, name, limit.getLimitBytes() >> 20);
+        Locale.ROOT,
+        "over %d%% of %s (%d MiB)",
+        getPercent(limit),
+        name,
+        limit.getLimitBytes() >> 20);
   }
 
   /** Returns the part of {@code size} that counts toward a limit of this {@code kind}. */

@@ -58,6 +58,15 @@ public final class MemoryReports {
     return latestLimits.size();
   }
 
+  long findSmallestHeapBytes() {
+    return latestLimits.values().stream()
+        .flatMap(List::stream)
+        .filter(limit -> limit.getKind() == MemoryLimit.Kind.KIND_HEAP)
+        .mapToLong(MemoryLimit::getLimitBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   void forEachLimit(BiConsumer<Integer, MemoryLimit> action) {
     for (int nodeId : latestLimits.keySet()) {
       getLimits(nodeId).forEach(limit -> action.accept(nodeId, limit));

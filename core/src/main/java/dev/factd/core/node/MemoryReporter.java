@@ -43,7 +43,7 @@ final class MemoryReporter {
     Set<Integer> nodeIds = Set.copyOf(Layouts.listNodeIds(member.getLayout()));
     reports.retainNodes(
         id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
-    admission.update(reports);
+    admission.update(reports, member.shards.getReplicas().size());
   }
 
   MemoryReport createReport() {

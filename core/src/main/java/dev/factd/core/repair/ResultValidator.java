@@ -168,6 +168,7 @@ final class ResultValidator {
     switch (result.getKind()) {
       case RESULT_KIND_COMMIT -> {
         lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
+        lease.task.function.recordResultSize(result.getValue().size());
         recordSuccess(lease, now);
         return commitResult(lease, computation, result);
       }

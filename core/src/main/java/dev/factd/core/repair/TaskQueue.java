@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskQueue {
   private static final int MIN_WAITS_PER_INTERVAL = 64;
+  private static final int MIN_DUPLICATE_COUNT = 1 << 16;
 
   private static final class Group extends FairQueue.Member {
     final long id;
@@ -29,6 +30,7 @@ final class TaskQueue {
   private final Long2ObjectMap<Group> groupsById = new Long2ObjectLinkedOpenHashMap<>();
   private final FairQueue<Group> groups = new FairQueue<>();
   private final List<Group> skippedGroups = new ArrayList<>();
+  private long duplicateCount;
 
   /** A task may be added again while it is queued. It is returned once. */
   void addTask(Task task) {
@@ -36,6 +38,17 @@ final class TaskQueue {
     task.queuedGroupId = group.id;
     group.policy.addRepair(task);
     groups.addMember(group);
+  }
+
+  /**
+   * Call after a queued task was added again. Its entries are otherwise freed only as tasks start,
+   * and so never while all slots are blocked.
+   */
+  void recordDuplicate(int taskCount) {
+    if (++duplicateCount > Math.max(MIN_DUPLICATE_COUNT, 4L * taskCount)) {
+      duplicateCount = 0;
+      groupsById.values().forEach(group -> group.policy.removeDuplicates());
+    }
   }
 
   /** Selects the task that should start next. See {@link RepairPolicy}. */

@@ -230,6 +230,7 @@ final class TaskTable implements InputPublisher.Repairs {
         task.inputWait.setAwaited(task.isAwaited);
       } else if (task.isQueued()) {
         enqueue(task, task.isExpedited);
+        queue.recordDuplicate(tasks.size());
       } else if (task.isAwaited && task.state == Task.State.LEASED) {
         listener.onLeaseAwaited(task);
       }

@@ -219,6 +219,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     delivery.onEntryApplied();
   }
 
+  @Override
+  public long getMaxBytesInFlight() {
+    return replica.host.getMemoryAdmission().getMaxLogBytes();
+  }
+
   public ShardRepairs getRepairs() {
     return repairs;
   }

@@ -64,6 +64,7 @@ public final class GrpcServer implements Closeable {
       BindableService... otherServices) {
     this.address = address;
     StreamLimiter streamLimiter = new StreamLimiter();
+    UploadLimiter uploadLimiter = new UploadLimiter();
     server =
         NettyServerBuilder.forAddress(address)
             .channelFactory(GrpcServer::createListener)
@@ -73,6 +74,7 @@ public final class GrpcServer implements Closeable {
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALL_COUNT)
             .addTransportFilter(streamLimiter)
+            .addStreamTracerFactory(uploadLimiter)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -85,6 +87,7 @@ public final class GrpcServer implements Closeable {
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
+            .intercept(uploadLimiter)
             // The last interceptor runs first, so a relayed call keeps the epoch of its target.
             .intercept(new RecoveryEpochInterceptor(recoveryEpoch))
             .intercept(relay)

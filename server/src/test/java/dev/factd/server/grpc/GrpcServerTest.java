@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.factd.core.api.NodeApi;
@@ -60,6 +62,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -341,6 +344,43 @@ final class GrpcServerTest {
     }
 
     assertThat(firstStatus.get(30, TimeUnit.SECONDS).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void refusesLargeWritesWhileTooManyHaveArrivedInPart() throws Exception {
+    AtomicInteger writeCount = new AtomicInteger();
+    writeHandler =
+        _ -> {
+          writeCount.incrementAndGet();
+          return CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+        };
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    for (int count = 0; count < 24; count++) {
+      request.addChangesBuilder().getPutBuilder().setValue(LARGE_VALUE);
+    }
+    // The connection's thread is blocked until all calls have started, so they are interleaved.
+    CompletableFuture<Void> isBlocked = new CompletableFuture<>();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    workHandler =
+        _ -> {
+          isBlocked.complete(null);
+          gate.join();
+        };
+    stub.work().write(WorkRequest.getDefaultInstance());
+    isBlocked.join();
+    List<ListenableFuture<WriteResponse>> writes =
+        Stream.generate(() -> FactdGrpc.newFutureStub(channel).write(request.build()))
+            .limit(8)
+            .toList();
+    gate.complete(null);
+
+    List<WriteResponse> responses = Futures.successfulAsList(writes).get();
+
+    assertThat(responses).containsNull();
+    assertThat(responses.stream().filter(Objects::nonNull)).hasSize(writeCount.get()).isNotEmpty();
+    assertThatThrownBy(() -> writes.get(responses.indexOf(null)).get())
+        .hasMessageContaining("RESOURCE_EXHAUSTED");
+    stub.write(request.build());
   }
 
   @Test

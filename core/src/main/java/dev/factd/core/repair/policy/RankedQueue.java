@@ -2,7 +2,9 @@ package dev.factd.core.repair.policy;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,15 @@ final class RankedQueue<E> {
       peekBucket(buckets.lastLongKey());
     }
     buckets.computeIfAbsent(rank, _ -> new ArrayDeque<>(4)).add(element);
+  }
+
+  /** Keeps only the first occurrence of each live element. */
+  void removeDuplicates() {
+    Set<E> seen = new ReferenceOpenHashSet<>();
+    for (ArrayDeque<E> bucket : buckets.values()) {
+      bucket.removeIf(element -> !isLive.test(element) || !seen.add(element));
+    }
+    buckets.values().removeIf(ArrayDeque::isEmpty);
   }
 
   @Nullable E peekFirst() {

@@ -123,6 +123,13 @@ public final class RepairPolicy<R extends Repair> {
     flow.activate();
   }
 
+  /** Frees the entries that repeated additions have left. It visits every entry. */
+  public void removeDuplicates() {
+    for (ClassQueue queue : classQueues.values()) {
+      queue.flowsById.values().forEach(flow -> flow.repairs.removeDuplicates());
+    }
+  }
+
   /** Selects the repair that should start next, or returns null if none may start. */
   public @Nullable R peekRepair() {
     for (ClassQueue queue; (queue = classes.peekFirst()) != null; classes.removeFirst()) {

@@ -31,6 +31,7 @@ public final class FunctionState {
   private long workerGroupId;
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
   private int sampleCount;
+  private int resultBytes;
   // The samples since the function last had no stale fact.
   private long recentSampleCount;
   private int staleCount;
@@ -67,6 +68,15 @@ public final class FunctionState {
   /** Returns the revision of {@link #getVersion} in the evidence table. */
   public long getRevision() {
     return revision;
+  }
+
+  /** Follows larger results at once, and smaller ones slowly. */
+  public void recordResultSize(int valueBytes) {
+    resultBytes = Math.max(valueBytes, resultBytes - resultBytes / AVERAGED_SAMPLE_COUNT);
+  }
+
+  int getResultBytes() {
+    return resultBytes;
   }
 
   /** Returns the number of workers that have the current version. */

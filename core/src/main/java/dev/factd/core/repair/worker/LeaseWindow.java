@@ -17,6 +17,9 @@ final class LeaseWindow {
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_LEASES_PER_SLOT = 128;
 
+  /** The results of all prefetched leases may be in memory at once. */
+  private static final int MAX_RESULT_BYTES_PER_SLOT = 256 << 10;
+
   /** A lease that takes this much of a slot counts as a whole slot. */
   private static final double WHOLE_SLOT_THRESHOLD = 0.9;
 
@@ -37,10 +40,11 @@ final class LeaseWindow {
   }
 
   /** Takes and returns the part of a slot that a lease of {@code computeNanos} keeps busy. */
-  double acquireSlots(long computeNanos) {
+  double acquireSlots(long computeNanos, int resultBytes) {
     double cycleNanos =
         computeNanos + MIN_PREFETCH_NANOS + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
     double slots = Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT);
+    slots = Math.max(slots, (double) resultBytes / MAX_RESULT_BYTES_PER_SLOT);
     if (slots >= WHOLE_SLOT_THRESHOLD) {
       slots = 1;
       wholeSlotCount++;

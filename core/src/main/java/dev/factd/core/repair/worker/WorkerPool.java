@@ -198,7 +198,8 @@ public final class WorkerPool {
     if (link.unsentBytes >= MAX_BATCH_BYTES) {
       sendLeases(now);
     }
-    return link.window.acquireSlots(offer.function.getPrefetchComputeNanos());
+    return link.window.acquireSlots(
+        offer.function.getPrefetchComputeNanos(), offer.function.getResultBytes());
   }
 
   /** {@code slots} is the result of {@link #addLease}. */

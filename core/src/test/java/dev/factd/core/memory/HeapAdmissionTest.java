@@ -1,0 +1,45 @@
+package dev.factd.core.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.core.wire.MemoryReport;
+import org.junit.jupiter.api.Test;
+
+/** A heap keeps room for the values that are on their way. */
+class HeapAdmissionTest {
+  private final MemoryAdmission admission = new MemoryAdmission();
+
+  @Test
+  void resultsStopGrowingAtFourFifthsOfTheHeap() {
+    MemorySize size = MemorySize.ofRecord(65_536);
+
+    reportHeap(790, 1_000, 9);
+    assertThat(admission.tryReserve(size, MemoryLevel.GROWTH)).isNull();
+    reportHeap(800, 1_000, 9);
+    assertThat(admission.tryReserve(size, MemoryLevel.GROWTH))
+        .extracting(MemoryAdmission.Refusal::reason)
+        .isEqualTo("node 0 is short of memory: it needs over 80% of its maximum heap (1000 MiB)");
+  }
+
+  @Test
+  void shardsShareALimitOfUnappliedBytesThatFollowsTheHeap() {
+    reportHeap(0, 1_024, 8);
+    assertThat(admission.getMaxLogBytes()).isEqualTo(4 << 20);
+    reportHeap(0, 16_384, 8);
+    assertThat(admission.getMaxLogBytes()).isEqualTo(32 << 20);
+  }
+
+  private void reportHeap(long usedMib, long limitMib, int replicaCount) {
+    MemoryReport.Builder report = MemoryReport.newBuilder();
+    report
+        .addLimitsBuilder()
+        .setKind(MemoryLimit.Kind.KIND_HEAP)
+        .setUsedBytes(usedMib << 20)
+        .setLimitBytes(limitMib << 20);
+    MemoryReports reports = new MemoryReports();
+    reports.recordReport(0, report.build(), true);
+    admission.update(reports, replicaCount);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.factd.core.repair.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeaseWindowTest {
+  @ParameterizedTest
+  @CsvSource({"100, 128", "65536, 4", "1048576, 1"})
+  void slotPrefetchesFewerLeasesOfAFunctionWithLargeResults(int resultBytes, int expectedCount) {
+    LeaseWindow window = new LeaseWindow();
+
+    int leaseCount = 0;
+    for (; window.getUsage(1, 1, 0) < 1; leaseCount++) {
+      window.acquireSlots(20_000, resultBytes);
+    }
+
+    assertThat(leaseCount).isEqualTo(expectedCount);
+  }
+}

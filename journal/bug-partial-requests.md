@@ -1,0 +1,12 @@
+# Concurrent large writes used up the direct memory
+
+**Found by** a model, while it fixed R19. One connection sent 150 writes of 8 MB at once to a node with 400 MiB of direct memory. The node could allocate no further buffer, and closed the
+connection with 134 writes unanswered. An allocation of a table at that moment would have stopped it.
+
+**Cause.** HTTP/2 interleaves calls, and gRPC buffers each request until it is complete. The node counted only complete requests.
+
+**Fix.** `UploadLimiter` refuses a large unary call while 64 MiB of requests have arrived in part. The SDKs retry that refusal.
+
+**Left.** A stream has one incomplete message, which is not counted. Neither is a call that this node only relays.
+
+**Test.** `GrpcServerTest.refusesLargeWritesWhileTooManyHaveArrivedInPart`.
