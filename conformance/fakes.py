@@ -55,6 +55,8 @@ class FakeNode:
         self.value = b"value"
         # If set, the node refuses every read and write, as if it were cut off from its peers.
         self.is_partitioned = False
+        self.rejects_token = False
+        self.rejection_count = 0
         self.holds_writes = False
         self.writes: list[WriteRequest] = []
         self.defines: list[DefineRequest] = []
@@ -112,7 +114,14 @@ class FakeNode:
         self._server.stop(None)
 
     def _wrap_unary(self, handler: Callable[[bytes, Any], Any]) -> Any:
+        node_id = str(self.topology.node_id)
+
         def handle_call(payload: bytes, context: Any) -> bytes:
+            if self.rejects_token:
+                self.rejection_count += 1
+                context.abort(grpc.StatusCode.UNAUTHENTICATED, "unknown token")
+            if dict(context.invocation_metadata()).get("factd-node-id", node_id) != node_id:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "this node does not relay")
             metadata = [(EPOCH_HEADER, str(self.epoch))]
             context.send_initial_metadata(metadata)
             if self.has_trailers:

@@ -204,6 +204,21 @@ def test_consumer_finds_a_member_that_its_endpoint_does_not_know(
     added_node.take_consumer_stream()
 
 
+def test_consumer_waits_for_a_node_that_lacks_its_token(
+    node: FakeNode, second_node: FakeNode, connect: Connect
+) -> None:
+    for member in (node, second_node):
+        member.set_members(node.address, second_node.address)
+    second_node.rejects_token = True
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    wait_until(lambda: second_node.rejection_count >= 2)
+    second_node.rejects_token = False
+    stream = second_node.take_consumer_stream()
+    stream.send_notices(1)
+    wait_until(lambda: stream.acknowledged_versions)
+
+
 def test_idle_client_learns_of_added_nodes(
     stack: ExitStack, node: FakeNode, second_node: FakeNode, connect: Connect
 ) -> None:

@@ -17,7 +17,7 @@ from google.protobuf.message import Message
 from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
-from factd.errors import FactdError, PermanentError, RetryableError
+from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable
 from factd.v1.evidence_pb2 import WriteRequests
 from factd.v1.notices_pb2 import ConsumeRequest
 from factd.v1.work_pb2 import WorkRequest
@@ -230,16 +230,17 @@ class StreamSet:
     def _probe_relay(self, address: str, node_id: int) -> str:
         try:
             self._cluster.probe_node(address, node_id)
-        except RetryableError:
+        except FactdError as error:
             # A relay is not at fault if its target is down. _follow_membership demotes a dead one.
             self._cluster.reconnect_load_balancer(address)
-            raise
+            # One node may lack a new token. _follow_membership reports a rejection by the preferred node.
+            raise create_unavailable(str(error)) from error
         return address
 
     def _is_reachable(self, address: str, node_id: int | None) -> bool:
         try:
             self._cluster.probe_node(address, node_id)
-        except RetryableError:
+        except FactdError:
             self._cluster.demote_address(address)
             return False
         return True

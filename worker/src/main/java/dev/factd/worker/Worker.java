@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Keys;
 import dev.factd.client.internal.Timers;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.WorkerHello;
@@ -202,6 +203,8 @@ public final class Worker implements AutoCloseable {
      */
     public Builder register(String name, int version, Duration timeout, FactFunction function) {
       checkArgument(!name.isEmpty(), "the function name must not be empty");
+      String unicodeError = Keys.findUnicodeError("the function name", name);
+      checkArgument(unicodeError == null, "%s", unicodeError);
       checkArgument(version >= 1, "version must be at least 1, got %s", version);
       checkArgument(
           hello.getFunctionsList().stream()

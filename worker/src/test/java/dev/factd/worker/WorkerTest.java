@@ -638,6 +638,13 @@ class WorkerTest {
         .hasMessageContaining("have ignored the interrupt");
   }
 
+  @Test
+  void functionNameWithAnUnpairedSurrogateIsRejected() {
+    assertThatThrownBy(
+            () -> Worker.builder(cluster.getOptions(0)).register("name\uD800", context -> VALUE))
+        .hasMessageContaining("not valid Unicode");
+  }
+
   private Worker.Builder registerWithShortTimeout(FactFunction function) {
     return Worker.builder(cluster.getOptions(0))
         .slots(1)
