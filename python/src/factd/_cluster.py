@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 from weakref import WeakSet, ref
@@ -131,8 +131,7 @@ class Cluster:
     ) -> "Attempt[Response]":
         """Start a call on a connection, or on the current connection of an address. Close the result."""
         payload = request.SerializeToString()
-        with self._lock:
-            connection = self._acquire_connection(route)
+        with self._acquire_connection(route) as connection:
             stub = connection.channel.unary_unary(SERVICE_PATH + method)
             future = stub.future(payload, timeout=timeout_s, metadata=self._create_headers(connection, node_id))
         return Attempt(self, connection, future, response_type)
@@ -141,8 +140,7 @@ class Cluster:
         self, address: str, method: str, requests: Iterator[bytes], node_id: int | None
     ) -> tuple[Connection, grpc.Call]:
         """Return a connection, which the caller must release, and an iterator over the serialized responses."""
-        with self._lock:
-            connection = self._acquire_connection(address)
+        with self._acquire_connection(address) as connection:
             stub = connection.channel.stream_stream(SERVICE_PATH + method)
             return connection, stub(requests, metadata=self._create_headers(connection, node_id))
 
@@ -172,15 +170,23 @@ class Cluster:
             headers.append(("factd-node-id", str(node_id)))
         return headers
 
-    def _acquire_connection(self, route: str | Connection) -> Connection:
-        self.check_is_open()
-        if isinstance(route, str):
-            if route not in self._connections_by_address:
-                self._connections_by_address[route] = Connection(route, self._ca_certificates)
-                self._all_connections.add(self._connections_by_address[route])
-            route = self._connections_by_address[route]
-        route.add_reference()
-        return route
+    @contextmanager
+    def _acquire_connection(self, route: str | Connection) -> Iterator[Connection]:
+        """Add a reference for the call that the block starts."""
+        with self._lock:
+            self.check_is_open()
+            if isinstance(route, str):
+                if route not in self._connections_by_address:
+                    self._connections_by_address[route] = Connection(route, self._ca_certificates)
+                    self._all_connections.add(self._connections_by_address[route])
+                route = self._connections_by_address[route]
+            route.add_reference()
+            try:
+                yield route
+            except ValueError:
+                # gRPC raises this if a signal handler has closed the channel meanwhile.
+                self.check_is_open()
+                raise
 
     def _read_ca_file(self) -> bytes | None:
         return None if self.options.ca_file is None else Path(self.options.ca_file).read_bytes()

@@ -241,6 +241,14 @@ final class HttpApiTest {
     sendJson(200, "DELETE", "/v1/subscriptions/recreated", "");
   }
 
+  @Test
+  void subscriptionNameForgesNoLogLine() throws Exception {
+    cluster.sendRequest(cluster.createRequest(0, "GET", "/v1/notices/name%0Aforged", ""));
+
+    TestCluster.createWait().until(() -> cluster.readLog(0).contains("'name?forged' stopped"));
+    assertThat(cluster.readLog(0)).doesNotContain("\nforged");
+  }
+
   private static String readFirstIdOrData(HttpRequest.Builder request) throws Exception {
     try (Stream<String> lines = cluster.openStream(request)) {
       return lines.filter(line -> line.matches("(id|data): .*")).findFirst().orElseThrow();
