@@ -14,8 +14,12 @@ from its own Raft term, which can be a clock value as well. `restore` compares t
 A shard of 0.4.0 may already have a doubled term. Resetting its offset would lower its tokens, so it keeps that term as `minTermOffset`, and passes it to
 its children. Deriving that value again at each epoch would add another clock value each time.
 
-**Cost.** The split state has one more field in format 3.
+A second tester (a model) then lost all replicas of such a shard, and with them `minTermOffset`. After `--accept-loss` its tokens were lower. The layout now
+keeps a bound on each child's term (`TermFloors`), which a new import exceeds.
+
+**Cost.** The split state and the layout each have one more field in format 3.
 
 **Limit.** A backup cannot know of a term that 0.4.0 doubled after it was taken. Restoring it gives that shard lower tokens once.
 
 **Tests.** `PublicTermTest` runs random sequences of elections, splits, recoveries and restores. `StoredBackupTest` restores a backup of 0.4.0 with a doubled term.
+`ShardFoundingTest.termAheadOfTheClockOutlivesTheLossOfItsShard` covers the bound.

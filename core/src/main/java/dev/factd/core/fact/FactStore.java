@@ -8,6 +8,7 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard replica. The shard loop writes; any thread may read facts. */
@@ -229,6 +231,25 @@ public final class FactStore {
       facts.collectAll().forEach(this::markStale);
       recordSweep(droppedThrough);
     }
+  }
+
+  /**
+   * Freezes the facts of the first child in {@code map} that this shard has not frozen. After a
+   * recovery, that child may already be complete, and would lack every later change of its facts.
+   */
+  public void freezeNextChild(int shard, ShardMap map) {
+    SplitState split = getSplitState();
+    if (split.isHandingOff()) {
+      return;
+    }
+    IntStream.range(Math.max(map.foundingCount(), split.map().shardCount()), map.shardCount())
+        .filter(child -> map.getParent(child) == shard)
+        .findFirst()
+        .ifPresent(
+            child ->
+                outbox.setSplitState(
+                    split.freezeChild(
+                        shard, map.withShardCount(child + 1), outbox.getLastVersion())));
   }
 
   /** Call when the Raft term jumps to {@code clockTerm}. */

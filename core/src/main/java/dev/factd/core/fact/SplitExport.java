@@ -46,7 +46,7 @@ public final class SplitExport {
         .build();
   }
 
-  /** {@code term} is the parent's public term. */
+  /** The child's public term exceeds {@code term}, which is at least the parent's. */
   public static SplitPart createPart(FactStore store, long term, SplitCursor cursor) {
     return new SplitExport(store, cursor.getNewShard()).buildPart(term, cursor);
   }

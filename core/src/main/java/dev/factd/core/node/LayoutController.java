@@ -12,6 +12,7 @@ import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.NodeHealth;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.placement.SplitPlanner;
+import dev.factd.core.placement.TermFloors;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -110,6 +111,7 @@ final class LayoutController {
     splitAdmission = new ReplicaAdmission(memoryReports);
     Optional<ClusterLayout> next =
         ShardFounding.planNextLayout(layout, shard -> lostShards.isServing(layout, shard))
+            .or(() -> TermFloors.planNextLayout(layout, lostShards::getLeaderTerm))
             .or(
                 () ->
                     SplitPlanner.planNextLayout(

@@ -42,6 +42,12 @@ final class LostShardFinder {
     return leadership == null ? 0 : leadership.getSplitShardCount();
   }
 
+  /** Returns the public term of {@code shard}, or 0 if it has no leader. */
+  long getLeaderTerm(int shard) {
+    Leadership leadership = getLeadership(shard);
+    return leadership == null ? 0 : leadership.getTerm();
+  }
+
   /** Returns whether the parent has deleted the facts of {@code child}, which no member has. */
   boolean isLostChild(ClusterLayout layout, int child) {
     if (child < Layouts.getShardMap(layout).foundingCount()

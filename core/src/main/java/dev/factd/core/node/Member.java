@@ -311,8 +311,19 @@ final class Member implements ShardHost, RootListener {
   }
 
   @Override
+  public ShardMap getPlannedShardMap() {
+    ClusterLayout current = layout;
+    return ShardMap.of(current.getFoundingShardCount(), current.getShardsCount());
+  }
+
+  @Override
   public boolean hasImported(int shard) {
     return controller.lostShards.getSplitShardCount(shard) > 0;
+  }
+
+  @Override
+  public long getTermFloor(int shard) {
+    return layout.getTermFloorsOrDefault(shard, 0);
   }
 
   @Override

@@ -45,7 +45,8 @@ final class ShardHandoff {
       return null;
     }
     if (store.getSplitState().map().shardCount() > cursor.getNewShard()) {
-      return SplitExport.createPart(store, term.number(), cursor);
+      long minTerm = Math.max(term.number(), host.getTermFloor(cursor.getNewShard()));
+      return SplitExport.createPart(store, minTerm, cursor);
     }
     if (!store.getSplitState().isHandingOff()) {
       term.loop().execute(() -> freezeFacts(cursor.getNewShard()));

@@ -27,11 +27,17 @@ public interface ShardHost {
 
   ShardMap getShardMap();
 
+  /** Like {@link #getShardMap}, but includes a pending shard. */
+  ShardMap getPlannedShardMap();
+
   /** Returns whether the leader of {@code shard} reports that it has all facts of its split. */
   boolean hasImported(int shard);
 
   /** Returns whether {@code shard} may start without the facts that its parent has deleted. */
   boolean isLossAccepted(int shard);
+
+  /** See {@code ClusterLayout.term_floors}. Returns 0 if the shard has none. */
+  long getTermFloor(int shard);
 
   /** Sends a request to the leader of another shard, and repeats it until a timeout. */
   CompletableFuture<ShardReply> callShard(int shard, ShardRequest.Builder request);

@@ -373,6 +373,7 @@ public final class ShardReplica implements StateMachine {
     // An import resumes after the last version, so it raises the version only when it completes.
     if (!needsImport()) {
       store.startEpoch(shard, epoch);
+      store.freezeNextChild(shard, host.getPlannedShardMap());
     }
   }
 

@@ -63,6 +63,14 @@ class SplitExportTest {
             listKeys(parent).stream().filter(key -> MAP.getShard(key) == 1).toList());
   }
 
+  @Test
+  void recoveredParentOfAPendingShardServesNoneOfItsKeys() {
+    SplitState split = createShardAfterEpoch(0).getSplitState();
+
+    assertThat(split.handoff()).isEqualTo(SplitState.Handoff.FROZEN);
+    assertThat(split.map()).isEqualTo(MAP);
+  }
+
   private static List<String> listKeys(FactStore store) {
     return store
         .getTable()
@@ -100,6 +108,10 @@ class SplitExportTest {
   }
 
   private static FactStore createChildAfterEpoch() {
+    return createShardAfterEpoch(1);
+  }
+
+  private static FactStore createShardAfterEpoch(int shard) {
     ShardHost host =
         Reflection.newProxy(
             ShardHost.class,
@@ -107,11 +119,12 @@ class SplitExportTest {
                 switch (method.getName()) {
                   case "getEvidence" -> new EvidenceTable();
                   case "createNoticeLog" -> new TestNoticeLog();
+                  case "getPlannedShardMap" -> MAP;
                   case "getShardMap" -> MAP.withShardCount(1);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     CommittedMembers members = CommittedMembers.createFounding(new Members(List.of(0), List.of()));
-    ShardReplica replica = new ShardReplica(1, members, host, new StoppedLoop(), 0);
+    ShardReplica replica = new ShardReplica(shard, members, host, new StoppedLoop(), 0);
     replica.startEpoch(EPOCH);
     replica.onCaughtUp();
     return replica.getStore();

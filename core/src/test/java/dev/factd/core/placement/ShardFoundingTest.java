@@ -50,6 +50,18 @@ class ShardFoundingTest {
   }
 
   @Test
+  void termAheadOfTheClockOutlivesTheLossOfItsShard() {
+    long doubledTerm = 3_600_000_000_000_000L;
+    ClusterLayout split = createLayout().setFoundingShardCount(1).build();
+    assertThat(TermFloors.planNextLayout(split, _ -> 5)).isEmpty();
+
+    ClusterLayout recorded = TermFloors.planNextLayout(split, _ -> doubledTerm).orElseThrow();
+
+    assertThat(TermFloors.planNextLayout(recorded, _ -> doubledTerm + 5)).isEmpty();
+    assertThat(forceFirstNode(recorded, 1).getTermFloorsOrThrow(1)).isGreaterThan(doubledTerm + 5);
+  }
+
+  @Test
   void pendingShardWithoutASurvivorIsPlacedAgain() {
     ClusterLayout splitting =
         createLayout().setFoundingShardCount(1).setHasPendingShard(true).build();
