@@ -1,5 +1,6 @@
 """The behavior that every SDK must have."""
 
+import json
 import re
 import signal
 import threading
@@ -53,6 +54,19 @@ def test_evidence_is_written_read_and_deleted(sdk: Driver, name: str) -> None:
     ]:
         with pytest.raises(DriverError, match=r"^Permanent"):
             sdk.call(str(operation), *arguments)
+
+
+def test_explain_lists_inputs_in_the_order_of_the_reads(sdk: Driver, cluster: Cluster, name: str) -> None:
+    keys = [f"{name}/first", f"{name}/second"]
+    for key in keys:
+        sdk.call("put", key, "1")
+    hints = [f"--evidence-hint={key}" for key in reversed(keys)]
+    steps = " ".join(f"evidence:{key}" for key in keys)
+    run_factd("define", name, name, steps, *hints, environment=cluster.environment)
+    start_worker(sdk, name)
+    assert look_up(sdk, name) == "VALID 11"
+    explanation = json.loads(run_factd("explain", name, "--json", environment=cluster.environment))
+    assert [item["key"] for item in explanation["direct_inputs"]] == keys
 
 
 def test_publisher_leaves_the_last_value_of_each_key(sdk: Driver, name: str) -> None:

@@ -33,6 +33,7 @@ async function runWorkStream(node: FactdClient): Promise<void> {
   async function runLease(shard: number, term: string, lease: Lease): Promise<void> {
     const { counter, factId, inputs } = lease;
     const unreadIndexes = new Set(inputs.keys());
+    const readOrder = new Set<number>();
     let hasEnded = false;
 
     const readInput: ReadInput = async (kind, key) => {
@@ -51,6 +52,7 @@ async function runWorkStream(node: FactdClient): Promise<void> {
         index = inputs.push(response.inputs[0]) - 1;
       }
       unreadIndexes.delete(index);
+      readOrder.add(index);
       return inputs[index].version === "0" ? undefined : inputs[index].value;
     };
 
@@ -62,7 +64,8 @@ async function runWorkStream(node: FactdClient): Promise<void> {
     // The flag decides, not the exception, which the function may have caught.
     if (hasEnded || !isOpen) return;
     const computeMicros = Math.round((performance.now() - startMs) * 1000);
-    const results = [{ ...result, counter, factId, computeMicros, unreadIndexes: [...unreadIndexes] }];
+    const reads = { unreadIndexes: [...unreadIndexes], readOrder: [...readOrder] };
+    const results = [{ ...result, ...reads, counter, factId, computeMicros }];
     stream.write({ results: [{ shard, term, results }] });
   }
 

@@ -28,6 +28,7 @@ class FactContext:
         self._inputs: list[Input] = []
         self._indexes: dict[tuple[KeyKind, str], int] = {}
         self._read_indexes: set[int] = set()
+        self._read_order: dict[int, None] = {}
         self._thread_id = threading.get_ident()
         self._add_inputs(lease.inputs)
 
@@ -62,6 +63,11 @@ class FactContext:
         """Return the indexes of the lease's inputs on which the fact does not depend so far."""
         return [index for index in range(len(self._inputs)) if index not in self._read_indexes]
 
+    def list_read_order(self) -> list[int]:
+        """Return the indexes of the inputs in the order of their first reads, or nothing if they ascend."""
+        order = list(self._read_order)
+        return [] if order == sorted(order) else order
+
     def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
         if threading.get_ident() != self._thread_id:
             raise RuntimeError("only the function's own thread may read inputs")
@@ -70,6 +76,7 @@ class FactContext:
             self._read_indexes.update(self._indexes[item] for item in requested if item in self._indexes)
             missing_keys = [item[1] for item in dict.fromkeys(requested) if item not in self._indexes][:BATCH_COUNT]
             if not missing_keys:
+                self._read_order.update(dict.fromkeys(self._indexes[item] for item in requested))
                 return [self._inputs[self._indexes[item]] for item in requested]
             for key in missing_keys:
                 check_key(key)

@@ -139,6 +139,7 @@ class Worker(Service):
                 self._failure_log.log_warning(f"function {function.name!r} failed for {context.key!r}", error)
             result = Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=_describe_failure(error))
         result.unread_indexes.extend(context.list_unread_indexes())
+        result.read_order.extend(context.list_read_order())
         return result
 
     def _run_timers(self) -> None:

@@ -259,22 +259,33 @@ public final class FactdClient implements AutoCloseable {
    * Iterates over the facts with a key prefix, in no useful order. The iterator blocks for pages.
    */
   public Iterator<ScannedFact> scanFacts(String prefix) {
+    return scanAllShards(ScanFactsRequest.newBuilder().setPrefix(prefix).build());
+  }
+
+  /** Like {@link #scanFacts(String)}, for the definitions with their input hints. */
+  public Iterator<Definition> scanDefinitions(String prefix) {
+    return Iterators.transform(
+        scanAllShards(
+            ScanFactsRequest.newBuilder().setPrefix(prefix).setIncludeHints(true).build()),
+        ScannedFact::getDefinition);
+  }
+
+  private Iterator<ScannedFact> scanAllShards(ScanFactsRequest request) {
     return Iterators.concat(
         IntStream.range(0, getTopology().getShardsCount())
-            .mapToObj(shard -> scanFacts(shard, prefix))
+            .mapToObj(shard -> scanShard(request.toBuilder().setShard(shard).build()))
             .iterator());
   }
 
   /** Iterates over one shard's facts with a key prefix. */
   public Iterator<ScannedFact> scanFacts(int shard, String prefix) {
+    return scanShard(ScanFactsRequest.newBuilder().setShard(shard).setPrefix(prefix).build());
+  }
+
+  private Iterator<ScannedFact> scanShard(ScanFactsRequest firstRequest) {
     return new PageIterator<>(
         cursor -> {
-          ScanFactsRequest request =
-              ScanFactsRequest.newBuilder()
-                  .setShard(shard)
-                  .setPrefix(prefix)
-                  .setCursor(cursor)
-                  .build();
+          ScanFactsRequest request = firstRequest.toBuilder().setCursor(cursor).build();
           ScanFactsResponse page = cluster.await(() -> asyncClient.scanFacts(request));
           return new PageIterator.Page<>(page.getFactsList(), page.getNextCursor());
         });

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import dev.factd.client.PermanentException;
 import dev.factd.client.internal.Keys;
@@ -43,6 +44,7 @@ final class LeaseContext implements FactContext {
   private final Thread ownerThread = Thread.currentThread();
   private final List<Input> inputs;
   private final BitSet readIndexes = new BitSet();
+  private final Set<Integer> readOrder = new LinkedHashSet<>();
 
   /** Covers the first {@code indexedCount} inputs. */
   private final Map<InputKey, Integer> indexesByKey = new HashMap<>();
@@ -94,6 +96,8 @@ final class LeaseContext implements FactContext {
       task.result =
           result
               .addAllUnreadIndexes(getUnreadIndexes())
+              .addAllReadOrder(
+                  Ordering.<Integer>natural().isOrdered(readOrder) ? Set.of() : readOrder)
               .setComputeMicros(
                   TimeUnit.NANOSECONDS.toMicros(task.computeEndNanos - task.computeStartNanos));
     }
@@ -146,7 +150,6 @@ final class LeaseContext implements FactContext {
     if (abortError != null) {
       throw abortError;
     }
-    List<Input> foundInputs = new ArrayList<>(keys.size());
     Set<InputKey> missingKeys = new LinkedHashSet<>();
     for (InputKey key : keys) {
       int index = findIndex(key);
@@ -154,14 +157,16 @@ final class LeaseContext implements FactContext {
         missingKeys.add(validateKey(key));
       } else {
         readIndexes.set(index);
-        foundInputs.add(inputs.get(index));
       }
     }
-    if (missingKeys.isEmpty()) {
-      return foundInputs;
-    }
     fetchInputs(List.copyOf(missingKeys));
-    return keys.stream().map(key -> inputs.get(findIndex(key))).toList();
+    List<Input> foundInputs = new ArrayList<>(keys.size());
+    for (InputKey key : keys) {
+      int index = findIndex(key);
+      readOrder.add(index);
+      foundInputs.add(inputs.get(index));
+    }
+    return foundInputs;
   }
 
   private static InputKey validateKey(InputKey key) {

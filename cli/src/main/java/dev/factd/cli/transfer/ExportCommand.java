@@ -104,8 +104,7 @@ public final class ExportCommand extends ClientCommand {
       return copyRecords(client.scanEvidence(prefix), rows::writeEvidence);
     }
     RowWriter rows = new RowWriter(output, format, Columns.DEFINITION);
-    return copyRecords(
-        client.scanFacts(prefix), fact -> rows.writeDefinition(fact.getDefinition()));
+    return copyRecords(client.scanDefinitions(prefix), rows::writeDefinition);
   }
 
   private <T> long copyRecords(Iterator<T> records, RecordWriter<T> writer) throws IOException {

@@ -51,6 +51,8 @@ import java.util.function.Consumer;
 public final class FactInspector {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  // A commit may have read more keys than a definition can have.
+  private static final int MAX_HINT_BYTES = 2 << 20;
   private static final int MAX_FOLLOWED_WRITE_COUNT = 1024;
   private static final Duration FOLLOWED_WRITE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -267,8 +269,19 @@ public final class FactInspector {
                 .setStatus(FactStatus.FACT_STATUS_STALE)
                 .setVersion(record.getVersion())
             : repairs.describeFact(record);
-    response.addFacts(
-        ScannedFact.newBuilder().setDefinition(record.getDefinition()).setResult(result));
-    return record.getBytes().length;
+    ScannedFact.Builder fact =
+        response.addFactsBuilder().setDefinition(record.getDefinition()).setResult(result);
+    int hintBytes = 0;
+    for (InputRef input : request.getIncludeHints() ? record.getInputs() : List.<InputRef>of()) {
+      hintBytes += input.getKey().length;
+      if (hintBytes > MAX_HINT_BYTES) {
+        break;
+      }
+      fact.getDefinitionBuilder()
+          .addInputHintsBuilder()
+          .setKindValue(input.getKind())
+          .setKeyBytes(input.copyKey());
+    }
+    return record.getBytes().length + hintBytes;
   }
 }

@@ -164,7 +164,8 @@ final class ResultValidator {
   }
 
   private Outcome applyResult(ActiveLease lease, Result result, long now) {
-    Computation computation = lease.computation.withoutInputs(result.getUnreadIndexesList());
+    Computation computation =
+        lease.computation.selectInputs(result.getUnreadIndexesList(), result.getReadOrderList());
     switch (result.getKind()) {
       case RESULT_KIND_COMMIT -> {
         lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));

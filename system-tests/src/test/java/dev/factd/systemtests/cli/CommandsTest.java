@@ -247,6 +247,17 @@ class CommandsTest {
   }
 
   @Test
+  void exportHasTheHintsOfADefinition() throws IOException {
+    runOk("define h/a unregistered --evidence-hint rate --fact-hint cost");
+    Path file = directory.resolve("hints.jsonl");
+    runOk("export definitions --prefix h/ --output " + file);
+    assertThat(file)
+        .content()
+        .contains("\"evidence_hints\":[\"rate\"]", "\"fact_hints\":[\"cost\"]");
+    runOk("delete h/a --fact");
+  }
+
+  @Test
   void importWritesNothingIfARowIsBad() throws IOException {
     Path file = Files.writeString(directory.resolve("bad.csv"), "key,value\nb/a,1\n,2\n");
     assertThat(run("import " + file).assertStatus(ExitStatus.INVALID_INPUT).error())

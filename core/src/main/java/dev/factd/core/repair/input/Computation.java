@@ -1,5 +1,7 @@
 package dev.factd.core.repair.input;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
@@ -24,14 +26,20 @@ public record Computation(
 
   /** Leaves out the inputs at {@code unreadIndexes}. Indexes out of range are ignored. */
   public Computation withoutInputs(List<Integer> unreadIndexes) {
-    if (unreadIndexes.isEmpty()) {
+    return selectInputs(unreadIndexes, List.of());
+  }
+
+  /** Like {@link #withoutInputs}, and puts the inputs at {@code readOrder} first, in that order. */
+  public Computation selectInputs(List<Integer> unreadIndexes, List<Integer> readOrder) {
+    if (unreadIndexes.isEmpty() && readOrder.isEmpty()) {
       return this;
     }
-    BitSet isUnread = new BitSet();
-    unreadIndexes.stream().filter(i -> i >= 0 && i < inputs.size()).forEach(isUnread::set);
+    BitSet isExcluded = new BitSet();
+    unreadIndexes.stream().filter(i -> i >= 0 && i < inputs.size()).forEach(isExcluded::set);
     List<ResolvedInput> read = new ArrayList<>();
-    for (int index = 0; index < inputs.size(); index++) {
-      if (!isUnread.get(index)) {
+    for (int index : Iterables.concat(readOrder, ContiguousSet.closedOpen(0, inputs.size()))) {
+      if (index >= 0 && index < inputs.size() && !isExcluded.get(index)) {
+        isExcluded.set(index);
         read.add(inputs.get(index));
       }
     }
