@@ -55,6 +55,27 @@ class LaggingMemberTest {
     }
   }
 
+  /** The leader delays the responses of more than three learners, so each lags under load. */
+  @Test
+  void oneOfManyLearnersIsPromotedWhileEntriesCommit() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startNodes(0, 1, 2, 3, 4);
+      cluster.changeMembers(new Members(List.of(0), List.of(1, 2, 3, 4)));
+      Members target = new Members(List.of(0, 1), List.of(2, 3, 4));
+
+      await()
+          .until(
+              () -> {
+                cluster.commitValues(1, 10);
+                int leaderId = cluster.waitForLeader();
+                cluster.getNode(leaderId).group().changeMembers(target);
+                return cluster.getState(leaderId).reportedMembers.getLast().equals(target);
+              });
+
+      cluster.waitForConvergence();
+    }
+  }
+
   @Test
   void leadershipSkipsAVoterThatLags() throws Exception {
     try (TestCluster cluster = startCluster()) {

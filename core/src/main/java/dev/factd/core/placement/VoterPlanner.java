@@ -18,7 +18,10 @@ final class VoterPlanner {
     Set<Integer> logVoters = observation.rootVoters();
     List<Integer> voters = layout.getVotersList();
     List<Integer> missingIds = voters.stream().filter(id -> !logVoters.contains(id)).toList();
-    if (!voters.containsAll(logVoters) || !missingIds.stream().allMatch(pool::isSilent)) {
+    // Beside a demoted voter, the log can drop another one only once its replacement votes.
+    boolean mayAddReplacement = !missingIds.isEmpty() && voters.size() < layout.getReplicaCount();
+    if (!(voters.containsAll(logVoters) || mayAddReplacement)
+        || !missingIds.stream().allMatch(pool::isSilent)) {
       // The log has not followed the last step. It never includes a silent node, which is demoted.
       return voters;
     }
@@ -47,8 +50,7 @@ final class VoterPlanner {
     List<Integer> voters = layout.getVotersList();
     return voters.stream()
         .filter(id -> pool.isEvicted(id) && !pool.isReady(id))
-        .filter(id -> List.of(id).containsAll(missingIds))
-        .findFirst()
+        .min(comparing(id -> !missingIds.contains(id)))
         .filter(_ -> voters.size() > 1 && voters.size() == layout.getReplicaCount());
   }
 

@@ -16,6 +16,8 @@ import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults while the replica of node 2 is copied to node 3, which gets none of the shard's log. */
 class MoveTest {
@@ -101,6 +103,34 @@ class MoveTest {
       context.runFor(3_000);
 
       assertThat(context.writeChange(Writer.createPut("rate", 2)).getVersion()).isPositive();
+    }
+  }
+
+  /** Only the first of the two dead voters is demoted. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void replacementOfOneOfTwoDeadVotersNeverNeedsTheNewNode(int replacedId) {
+    try (TestCluster context = TestCluster.startWithSpareNode(1, 5)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      context.waitUntilReady(0);
+      for (int nodeId : List.of(3, 4)) {
+        context.cluster.crashNode(nodeId);
+        context.runFor(15_000);
+      }
+      ChangeMembershipRequest replacement =
+          ChangeMembershipRequest.newBuilder()
+              .setRemove(replacedId)
+              .setAdd(ClusterSettings.createNodeInfo(5))
+              .build();
+      var _ = context.getApi(0).changeMembership(replacement);
+      context.waitUntil(() -> consensus.getSavedLayout(0).getVotersList().contains(5));
+
+      context.cluster.crashNode(5);
+      context.runFor(3_000);
+
+      assertThat(context.writeChange(Writer.createPut("rate", 2)).getVersion()).isPositive();
+      context.cluster.startNode(5);
+      context.waitUntil(() -> Layouts.isFormerNode(consensus.getSavedLayout(0), replacedId));
     }
   }
 
