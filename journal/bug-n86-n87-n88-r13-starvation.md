@@ -14,9 +14,14 @@ writes to those keys until the task commits, or until one deadline. The estimate
 of tasks wait for one input, so writes were held for 5 s (`CoalescingTest.backlogHoldsWritesForAtMostOneSecond`). Priority for a few at a time separates
 the two cases: a fact that is only queued then finishes within one window.
 
+That version did not fix R13's many rates. In virtual time (50 rates, 3,000 costs, 30,000 quotes, 40 slots, a pass of 12 s), some quote had no
+commit in the 90 s of churn, as in 0.4.0. The slots went to costs that other shards requested again in every window. Holding for tasks that miss for 5 s
+without a turn changed nothing by itself, because the oldest quotes never left the queue, and so never missed. With a change counting as a miss after 20 s in the queue, the
+longest stale time is 49 s, in runs of 90 s and of 180 s.
+
 **Option not taken.** Holding all writes needs no closure, but would delay writers that have nothing to do with the fact. It remains for closures above 262,144 keys.
 
-**Cost.** Writes to a starved fact's closure wait for its repair: up to 2.2 s in the case of N86, where the total now commits 11 times a minute. A chain of
+**Cost.** Writes to a starved fact's closure wait for its repair: up to 2.2 s in the case of N86, where the total now commits 11 times a minute. In the overload above, their p99 rose from 1 s to 12 s. A chain of
 more than 1 s loses about 3 s for each commit, because it must be seen to starve each time; its writes are held for less time in return.
 
 ## A repair of more than 16 s

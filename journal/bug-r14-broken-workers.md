@@ -18,4 +18,4 @@ its workers: it now moves once.
 
 **Not changed.** A fact that crashes its worker still costs that worker's other leases and its restart time.
 
-**Tests.** `FaultyWorkerTest.chainIsRepairedByOneHealthyWorkerAmongManyBrokenOnes` `ejectedWorkerGetsRetriesWhenAllOthersFail` and `factThatFailsOnEveryWorkerBacksOff`; `WorkerLossTest`; `WorkerGroupTest`.
+**Tests.** `FaultyWorkerTest.chainIsRepairedByOneHealthyWorkerAmongManyBrokenOnes`, `ejectedWorkerGetsRetriesWhenAllOthersFail` and `factThatFailsOnEveryWorkerBacksOff`; `WorkerLossTest`; `WorkerGroupTest`.

@@ -150,20 +150,25 @@ public final class Definitions {
       deferredHashes.add(hash);
     } else if (!row.isDeleted()) {
       Definition definition = parseDefinition(row);
+      if (record != null && record.getDefinitionRevision() < row.deletedRevision()) {
+        deleteFact(record, row.deletedRevision());
+        record = null;
+      }
       writeDefinition(
           hash,
           record == null
               ? term.encoder().create(hash, definition, row.valueVersion())
               : term.encoder().redefine(record, definition, row.valueVersion()));
     } else if (record != null) {
-      Notice.Builder notice =
-          Notice.newBuilder()
-              .setKeyBytes(record.getKey())
-              .setRevision(row.valueVersion())
-              .setIsDeleted(true);
-      replaceFact(hash, null, notice);
-      index.indexFact(hash, closureBuilder.expandClosure(record), null);
+      deleteFact(record, row.valueVersion());
     }
+  }
+
+  private void deleteFact(FactRecord record, long revision) {
+    Notice.Builder notice =
+        Notice.newBuilder().setKeyBytes(record.getKey()).setRevision(revision).setIsDeleted(true);
+    replaceFact(record.getHash(), null, notice);
+    index.indexFact(record.getHash(), closureBuilder.expandClosure(record), null);
   }
 
   private static Definition parseDefinition(RootRecord row) {

@@ -29,6 +29,14 @@ final class StarvedTasks {
   /** Nearly the longest hold of a hot key. Two misses this far apart have cost a whole window. */
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
+  /** If a task misses for this long before its turn, too many miss for priority alone to help. */
+  private static final long MAX_UNPROTECTED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Inputs that other tasks request again after each change may overtake a queued task for ever.
+   */
+  private static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   /** Covers two whole holds of 16 s, after the rest of one that had already begun. */
   private static final long MAX_PROTECTION_NANOS = TimeUnit.SECONDS.toNanos(50);
 
@@ -44,6 +52,7 @@ final class StarvedTasks {
 
   private static final class Protection {
     long startNanos;
+    boolean hasPriority;
     boolean holdsWrites;
     final ClosureKeys keys = new ClosureKeys();
     // Since the keys were last collected.
@@ -75,9 +84,14 @@ final class StarvedTasks {
     this.reportedNanos = term.loop().getNanoTime();
   }
 
-  /** A key that the task depends on has changed. That costs nothing before the task's turn. */
+  /**
+   * A key that the task depends on has changed. That is no miss while the task waits for its turn,
+   * up to a limit.
+   */
   void recordChange(Task task) {
-    if (task.isActive && (!task.isQueued() || task.isExpedited || task.isAwaited)) {
+    boolean hasTurn = !task.isQueued() || task.isExpedited || task.isAwaited;
+    if (task.isActive
+        && (hasTurn || term.loop().getNanoTime() - task.createdNanos >= MAX_QUEUED_NANOS)) {
       recordMiss(task);
     }
   }
@@ -120,7 +134,9 @@ final class StarvedTasks {
     if (protection != null) {
       hasChanged |= protection.holdsWrites;
       // The task may be changing its state, which a change of its priority must not interrupt.
-      formerlyProtected.add(task.hash);
+      if (protection.hasPriority) {
+        formerlyProtected.add(task.hash);
+      }
     }
   }
 
@@ -155,20 +171,35 @@ final class StarvedTasks {
                 protection ->
                     !protection.holdsWrites && now - protection.startNanos < 2 * WINDOW_NANOS)
             .count();
-    for (;
-        newCount <= leases.getCount() / LEASES_PER_NEW_PROTECTION
-            && protections.size() < MAX_PROTECTED_COUNT
-            && !unprotectedTasks.isEmpty();
-        newCount++) {
-      Task task = unprotectedTasks.removeFirst();
-      protections.put(task, new Protection(now));
-      tasks.updateWaiterCount(task.hash, 1);
+    while (protections.size() < MAX_PROTECTED_COUNT && !unprotectedTasks.isEmpty()) {
+      Task task = unprotectedTasks.getFirst();
+      boolean isOverdue = now - task.getOrCreateHistory().firstMissNanos >= MAX_UNPROTECTED_NANOS;
+      boolean hasTurn = newCount++ <= leases.getCount() / LEASES_PER_NEW_PROTECTION;
+      if (!hasTurn && !isOverdue) {
+        return;
+      }
+      Protection protection = new Protection(now);
+      protections.put(unprotectedTasks.removeFirst(), protection);
+      protection.holdsWrites = !hasTurn;
+      protection.hasMissed = !hasTurn;
+      if (hasTurn) {
+        givePriority(task, protection, now);
+      }
     }
+  }
+
+  private void givePriority(Task task, Protection protection, long now) {
+    protection.hasPriority = true;
+    protection.startNanos = now;
+    tasks.updateWaiterCount(task.hash, 1);
   }
 
   /** Returns the number of keys that are held for the task. */
   private int updateProtection(Task task, long now) {
     Protection protection = Objects.requireNonNull(protections.get(task));
+    if (!protection.hasPriority && now - protection.startNanos >= MAX_UNPROTECTED_NANOS) {
+      givePriority(task, protection, now);
+    }
     if (now - protection.startNanos >= MAX_PROTECTION_NANOS) {
       task.getOrCreateHistory().hasFailedProtection = protection.holdsWrites;
       task.getOrCreateHistory().protectionEndNanos = now;

@@ -14,6 +14,7 @@ import dev.factd.core.table.KeyHash;
  * @param value an evidence value, a fact's encoded Definition, or a function's version as text
  * @param writtenRevision the revision that last wrote the key; it exceeds {@code version} after an
  *     unconditional put of the same value
+ * @param deletedRevision for a redefined fact, the last delete before the redefinition, or 0
  */
 public record RootRecord(
     ByteString key,
@@ -21,23 +22,27 @@ public record RootRecord(
     long valueVersion,
     boolean isDeleted,
     ByteString value,
-    long writtenRevision) {
+    long writtenRevision,
+    long deletedRevision) {
   public RootRecord(
       ByteString key, long version, long valueVersion, boolean isDeleted, ByteString value) {
-    this(key, version, valueVersion, isDeleted, value, version);
+    this(key, version, valueVersion, isDeleted, value, version, 0);
   }
 
   static RootRecord decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes, 0);
     ByteString key = reader.readSlice();
     long version = reader.readVarint();
+    long valueVersion = reader.readVarint();
+    long deletion = reader.readVarint();
     return new RootRecord(
         key,
         version,
-        reader.readVarint(),
-        reader.readVarint() != 0,
+        valueVersion,
+        (deletion & 1) != 0,
         reader.readSlice(),
-        reader.hasRemaining() ? reader.readVarint() : version);
+        reader.hasRemaining() ? reader.readVarint() : version,
+        deletion >>> 1);
   }
 
   byte[] encode(ByteWriter writer) {
@@ -45,7 +50,7 @@ public record RootRecord(
         .writeBytes(key)
         .writeVarint(version)
         .writeVarint(valueVersion)
-        .writeVarint(isDeleted ? 1 : 0)
+        .writeVarint(deletedRevision << 1 | (isDeleted ? 1 : 0))
         .writeBytes(value);
     if (writtenRevision != version) {
       writer.writeVarint(writtenRevision);

@@ -219,6 +219,15 @@ final class RootState {
     response.setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED);
   }
 
+  /** Returns the fact's last published delete, which its shard may not have seen yet, or 0. */
+  private long findDeletedRevision(long hash) {
+    RootRecord published = isBeforeFormatThree ? null : table.getRecord(hash);
+    if (published == null) {
+      return 0;
+    }
+    return published.isDeleted() ? published.valueVersion() : published.deletedRevision();
+  }
+
   /** Returns the key's new row, or null if it stays as it is. */
   private @Nullable RootRecord applyChange(long revision, Change change, long hash) {
     RootRecord previous = getRow(hash);
@@ -235,7 +244,7 @@ final class RootState {
             && !published.isDeleted()
             && published.value().equals(value)) {
           yield new RootRecord(
-              key, published.version(), published.valueVersion(), false, value, revision);
+              key, published.version(), published.valueVersion(), false, value, revision, 0);
         }
         long valueVersion =
             live != null && live.value().equals(value) ? live.valueVersion() : revision;
@@ -244,12 +253,25 @@ final class RootState {
       case DELETE_EVIDENCE -> live == null ? null : tombstone;
       case DELETE_FACT -> tombstone;
       case REDEFINE_FACT ->
-          new RootRecord(key, revision, revision, false, change.getRedefineFact().toByteString());
+          new RootRecord(
+              key,
+              revision,
+              revision,
+              false,
+              change.getRedefineFact().toByteString(),
+              revision,
+              findDeletedRevision(hash));
       case INVALIDATE_FACT ->
           previous == null
               ? new RootRecord(key, revision, 0, false, ByteString.EMPTY)
               : new RootRecord(
-                  key, revision, previous.valueVersion(), previous.isDeleted(), previous.value());
+                  key,
+                  revision,
+                  previous.valueVersion(),
+                  previous.isDeleted(),
+                  previous.value(),
+                  revision,
+                  previous.deletedRevision());
       case SET_FUNCTION_VERSION -> {
         int version = change.getSetFunctionVersion().getVersion();
         ByteString text = FunctionHistory.encodeChange(previous, version);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Under 50 writes a second, every fact commits within a bound if its repair fits into one hold. */
 class StarvationTest {
   private static final int WRITE_INTERVAL_MILLIS = 20;
+  private static final int SAMPLE_INTERVAL_MILLIS = 100;
 
   /** The longest time for which any fact had no commit, and the holds of the writes. */
   private record ChurnResult(int longestGapMillis, IntSummaryStatistics holdMillis) {}
@@ -81,6 +82,30 @@ class StarvationTest {
               runChurn(context, 8, keys, index -> index % 10 == 0 ? rates : List.of("unread"))
                   .longestGapMillis)
           .isLessThan(5_000);
+    }
+  }
+
+  /**
+   * The worker cannot even repair all the costs in one hold of 1 s, and needs 8 s for all facts.
+   */
+  @Test
+  void everyQuoteCommitsUnderManyRatesThatOverloadTheWorker() {
+    try (TestCluster context = new TestCluster(1, 3)) {
+      List<String> rates = createKeys("rate/", 50);
+      List<String> costs = createKeys("cost/", 300);
+      List<String> quotes = createKeys("quote/", 1_500);
+      for (int index = 0; index < costs.size(); index++) {
+        defineFact(context, costs.get(index), 200, Key.ofEvidence(rates.get(index % rates.size())));
+      }
+      for (int index = 0; index < quotes.size(); index++) {
+        defineFact(context, quotes.get(index), 200, Key.ofFact(costs.get(index % costs.size())));
+      }
+      startRepairs(context, quotes);
+
+      ChurnResult result =
+          runChurn(context, 60, quotes, index -> List.of(rates.get(index % rates.size())));
+
+      assertThat(result.longestGapMillis).isLessThan(45_000);
     }
   }
 
@@ -210,6 +235,9 @@ class StarvationTest {
           .forEach(key -> write.addChanges(Writer.createPut(key, value)));
       context.writer.sendWrite(write, response -> holdMillis.accept(response.getHeldMs()));
       context.runFor(WRITE_INTERVAL_MILLIS);
+      if (millis % SAMPLE_INTERVAL_MILLIS != 0) {
+        continue;
+      }
       for (String key : factKeys) {
         Integer count = context.cluster.getHistory().getNotices(key).size();
         if (!count.equals(noticeCounts.put(key, count))) {

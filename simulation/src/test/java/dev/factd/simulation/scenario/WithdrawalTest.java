@@ -5,12 +5,17 @@ import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 
@@ -71,6 +76,44 @@ class WithdrawalTest {
       assertThat(context.collectNotices("total"))
           .extracting(Notice::getIsWithdrawn)
           .containsExactly(false, true, false);
+    }
+  }
+
+  @SeededTest
+  void deleteIsAnnouncedAlthoughARedefinitionReachesTheShardWithIt(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      definePrice(context);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      // The redefinition passes its checks at the shard, and reaches the root after the delete.
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              senderId == 1 && receiverId == 0 && channel == Network.PEER_CHANNEL);
+      Change redefinition =
+          Change.newBuilder()
+              .setRedefineFact(context.catalog.getInitialDefinition("price"))
+              .build();
+      Writer otherWriter = new Writer(context.cluster, context.transport);
+      var _ =
+          context
+              .getApi(1)
+              .write(
+                  otherWriter.assignWriteId(
+                      WriteRequest.newBuilder().addChanges(redefinition).setMaxHoldMs(0)));
+      context.runFor(50);
+      context
+          .cluster
+          .getNode(TestCluster.SHARD_LEADER)
+          .getShardLoop(0)
+          .pause(200 * Scheduler.MILLISECOND);
+
+      context.deleteFact("price");
+      context.healNetwork();
+
+      assertThat(context.collectNotices("price"))
+          .extracting(Notice::getIsDeleted)
+          .containsExactly(false, true);
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     }
   }
 
