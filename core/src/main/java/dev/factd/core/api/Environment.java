@@ -48,6 +48,11 @@ public interface Environment {
   /** Returns how long the oldest unfinished write or sync of any file has been running, or 0. */
   long getDiskWaitNanos();
 
+  /** Returns the share of the CPU time that other processes use, or 0 if cores are idle. */
+  default int getCpuContentionPercent() {
+    return 0;
+  }
+
   /** Reports that this node has become degraded, or has recovered. */
   default void onDegradationChange(HealthReport report) {}
 

@@ -16,6 +16,7 @@ public final class DegradationPolicy {
 
   private static final long ROUND_TRIP_MARGIN_MICROS = 6_000;
   private static final long SYNC_MARGIN_MICROS = 50_000;
+  private static final long CPU_MARGIN_PERCENT = 30;
 
   /** The node is degraded when it has been an outlier for this many more ticks than it has not. */
   static final int DEGRADATION_TICKS = 12;
@@ -61,20 +62,25 @@ public final class DegradationPolicy {
     if (reports.isEmpty()) {
       return Degradation.DEGRADATION_NONE;
     }
-    if (own.getRoundTripMicros()
-        > OUTLIER_FACTOR * findUpperMedian(reports, HealthReport::getRoundTripMicros)
-            + ROUND_TRIP_MARGIN_MICROS) {
+    if (isOutlier(own, reports, HealthReport::getRoundTripMicros, ROUND_TRIP_MARGIN_MICROS)
+        || isOutlier(own, reports, HealthReport::getCpuContentionPercent, CPU_MARGIN_PERCENT)) {
       return Degradation.DEGRADATION_SLOW_RESPONSES;
     }
-    if (own.getSyncMicros()
-        > OUTLIER_FACTOR * findUpperMedian(reports, HealthReport::getSyncMicros)
-            + SYNC_MARGIN_MICROS) {
+    if (isOutlier(own, reports, HealthReport::getSyncMicros, SYNC_MARGIN_MICROS)) {
       return Degradation.DEGRADATION_SLOW_DISK;
     }
     long medianWorkerCount = -findUpperMedian(reports, report -> -report.getWorkerCount());
     return (long) OUTLIER_FACTOR * own.getWorkerCount() < medianWorkerCount
         ? Degradation.DEGRADATION_UNREACHABLE_BY_WORKERS
         : Degradation.DEGRADATION_NONE;
+  }
+
+  private static boolean isOutlier(
+      HealthReport own,
+      Collection<HealthReport> reports,
+      ToLongFunction<HealthReport> field,
+      long margin) {
+    return field.applyAsLong(own) > OUTLIER_FACTOR * findUpperMedian(reports, field) + margin;
   }
 
   private static long findUpperMedian(

@@ -52,6 +52,7 @@ final class HealthMonitor {
         HealthReport.newBuilder()
             .setRoundTripMicros(roundTrips.computeObservedMicros())
             .setSyncMicros(syncWait.getMeanMicros())
+            .setCpuContentionPercent(environment.getCpuContentionPercent())
             .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
             .setWorkerCount(workers.countReachableWorkers());
     // A node that is still starting is not compared with the others.

@@ -34,6 +34,14 @@ class DegradationPolicyTest {
     assertThat(runTicks(1, report)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, DEGRADATION_SLOW_RESPONSES", "25, DEGRADATION_NONE"})
+  void cpuTimeOfOtherProcessesDegradesANodeWithPromptPings(int percent, Degradation expected) {
+    HealthReport report = HEALTHY.toBuilder().setCpuContentionPercent(percent).build();
+
+    assertThat(runTicks(DEGRADATION_TICKS, report)).isEqualTo(expected);
+  }
+
   @Test
   void faultThatHalfOfTheNodesShareDegradesNone() {
     HealthReport faulty = createReport(200, 900, 0);

@@ -51,6 +51,7 @@ public final class ServerEnvironment implements Environment {
   private final Runnable removalHandler;
   private final Path scratchDirectory;
   private final MemoryMonitor memoryMonitor = new MemoryMonitor();
+  private final CpuMonitor cpuMonitor = new CpuMonitor();
   private final AtomicLong noticeLogCount = new AtomicLong();
   private final long randomSeed = new SecureRandom().nextLong();
   private volatile boolean isPaced;
@@ -163,16 +164,22 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
+  public int getCpuContentionPercent() {
+    return cpuMonitor.getContentionPercent();
+  }
+
+  @Override
   public void onDegradationChange(HealthReport report) {
     if (report.getDegradation() == Degradation.DEGRADATION_NONE) {
       LOG.info("This node is healthy again, and accepts leaderships");
     } else {
       LOG.warn(
-          "This node hands over its leaderships because of {}: round trip {} us, log sync {} us, {} workers",
+          "This node hands over its leaderships because of {}: round trip {} us, log sync {} us, {} workers, {}% of the CPU time taken by other processes",
           report.getDegradation(),
           report.getRoundTripMicros(),
           report.getSyncMicros(),
-          report.getWorkerCount());
+          report.getWorkerCount(),
+          report.getCpuContentionPercent());
     }
   }
 
