@@ -8,7 +8,7 @@ from fakes import FakeNode
 def test_close_while_a_call_starts_fails_that_call(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:
     client = Client(node.address)
 
-    def close_client(node_id: int | None) -> list[tuple[str, str]]:
+    def close_client(*_: object) -> list[tuple[str, str]]:
         client.close()
         return []
 
