@@ -123,6 +123,7 @@ final class Server {
             consensus,
             new LayoutFile(directory.getPath()),
             directory.getScratchDirectory(),
+            options.relayFanout,
             removal::countDown);
     NodeConfig config = options.createNodeConfig();
     Node node = new Node(config, environment);

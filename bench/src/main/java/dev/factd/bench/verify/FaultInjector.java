@@ -86,6 +86,7 @@ final class FaultInjector {
       case FORCE_MEMBERS, TRUST_DISK ->
           throw new IllegalArgumentException(type + " needs a cluster of its own");
       case SHARD_IN_MINORITY -> isolateShard();
+      case LARGE_MINORITY -> isolateLargestMinority();
       case KILL_CLUSTER -> killCluster();
       case EMPTY_DISK_WITHOUT_MAJORITY, OLD_DISK_WITHOUT_MAJORITY -> loseDiskWithoutMajority();
       case FULL_DISK -> {
@@ -324,6 +325,17 @@ final class FaultInjector {
         shards.get(random.nextInt(shards.size())),
         false,
         FaultDuration.of(duration.plusSeconds(2)));
+  }
+
+  /**
+   * Cuts all other nodes off from a bare majority of root voters, so relays keep their children.
+   */
+  private void isolateLargestMinority() throws IOException, InterruptedException {
+    List<Integer> voters = new ArrayList<>(run.getTopology().getRootVotersList());
+    Collections.shuffle(voters, random);
+    List<Integer> minorityIds = new ArrayList<>(listIds(run.getCluster().getMemberNodes()));
+    minorityIds.removeAll(voters.subList(0, voters.size() / 2 + 1));
+    faults.partitionNodes(minorityIds, false, FaultDuration.of(duration.plusSeconds(1)));
   }
 
   /**

@@ -47,9 +47,13 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class VerifyCommand implements Callable<Integer> {
-  /** Small limits, so that a run of a minute reaches the outbox quota and takes snapshots. */
+  /**
+   * Small limits, so that five nodes use a relay, and reach the outbox quota and snapshots in a
+   * minute.
+   */
   private static final List<String> SERVER_ARGUMENTS =
       List.of(
+          "--relay-fanout=1",
           "--outbox-quota-bytes=24576",
           "--snapshot-log-bytes=32768",
           "--snapshot-bytes-per-second=1000000",
@@ -125,7 +129,13 @@ public final class VerifyCommand implements Callable<Integer> {
     if (workDirectory != null) {
       options.workDirectory = workDirectory;
     }
-    FaultScheduler scheduler = new FaultScheduler(faultTypes);
+    // Of three nodes, the largest minority is one node, which the fault partition covers.
+    FaultScheduler scheduler =
+        new FaultScheduler(
+            faultTypes.stream()
+                .filter(
+                    type -> type != FaultType.LARGE_MINORITY || workload.cluster().nodeCount() > 3)
+                .toList());
 
     LeaseProbe leaseProbe = new LeaseProbe();
     List<RunAction> actions =

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Everything outside the state machines of a node. The server and the simulation implement it. */
 public interface Environment {
+  int DEFAULT_RELAY_FANOUT = 12;
+
   /** Returns the loop that owns the evidence table, the barrier and request routing. */
   EventLoop getNodeLoop();
 
@@ -58,7 +60,7 @@ public interface Environment {
 
   /** Returns the number of nodes that get barriers and root entries from one node. */
   default int getRelayFanout() {
-    return 12;
+    return DEFAULT_RELAY_FANOUT;
   }
 
   /** Returns a seed that differs between runs of the node. */

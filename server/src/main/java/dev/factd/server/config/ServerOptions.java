@@ -5,6 +5,7 @@ import static dev.factd.protocol.ShardMap.MAX_SHARD_COUNT;
 
 import com.google.common.base.Joiner;
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardMap;
@@ -113,6 +114,13 @@ public final class ServerOptions {
       defaultValue = "" + NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
       description = "How often tombstones are dropped. Default: 60000.")
   long sweepIntervalMillis;
+
+  @Option(
+      names = "--relay-fanout",
+      paramLabel = "N",
+      description =
+          "The most nodes without a root vote that send their barriers to one node. Default: ${DEFAULT-VALUE}.")
+  public int relayFanout = Environment.DEFAULT_RELAY_FANOUT;
 
   @Option(
       names = "--snapshot-log-bytes",
@@ -293,6 +301,7 @@ public final class ServerOptions {
         outboxQuotaBytes > 0, "--outbox-quota-bytes must be positive, but is %s", outboxQuotaBytes);
     checkArgument(
         maxStaleFactCount > 0, "--max-stale-facts must be positive, but is %s", maxStaleFactCount);
+    checkArgument(relayFanout > 0, "--relay-fanout must be positive, but is %s", relayFanout);
     checkArgument(
         sweepIntervalMillis > 0,
         "--sweep-interval-ms must be positive, but is %s",

@@ -50,6 +50,7 @@ public final class ServerEnvironment implements Environment {
   private final LayoutFile layoutFile;
   private final Runnable removalHandler;
   private final Path scratchDirectory;
+  private final int relayFanout;
   private final MemoryMonitor memoryMonitor = new MemoryMonitor();
   private final CpuMonitor cpuMonitor = new CpuMonitor();
   private final AtomicLong noticeLogCount = new AtomicLong();
@@ -63,7 +64,9 @@ public final class ServerEnvironment implements Environment {
       RaftConsensus consensus,
       LayoutFile layoutFile,
       Path scratchDirectory,
+      int relayFanout,
       Runnable removalHandler) {
+    this.relayFanout = relayFanout;
     this.layoutFile = layoutFile;
     this.removalHandler = removalHandler;
     this.loops = loops;
@@ -181,6 +184,11 @@ public final class ServerEnvironment implements Environment {
           report.getWorkerCount(),
           report.getCpuContentionPercent());
     }
+  }
+
+  @Override
+  public int getRelayFanout() {
+    return relayFanout;
   }
 
   @Override
