@@ -19,7 +19,8 @@ keeps a bound on each child's term (`TermFloors`), which a new import exceeds.
 
 **Cost.** The split state and the layout each have one more field in format 3.
 
-**Limit.** A backup cannot know of a term that 0.4.0 doubled after it was taken. Restoring it gives that shard lower tokens once.
+**Limit.** A backup cannot know of a term that 0.4.0 doubled after it was taken. Restoring it gives that shard lower tokens once. By reading, the same holds
+if the shard has logged no entry in its doubled term, and so has committed none of those tokens.
 
 **Tests.** `PublicTermTest` runs random sequences of elections, splits, recoveries and restores. `StoredBackupTest` restores a backup of 0.4.0 with a doubled term.
 `ShardFoundingTest.termAheadOfTheClockOutlivesTheLossOfItsShard` covers the bound.

@@ -1,6 +1,6 @@
 # operator-10: `--force-members` never completed if the survivors started together
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** two independent testers (models), on real processes.
 
 **Symptom.** The forced voter was ready, but its learners stayed at "catching up", so their shards had no leader.
 

@@ -12,6 +12,9 @@
 I first planned a command for a running cluster. The loss of a shard needs an epoch in the root group, or other shards' facts stay VALID through
 a definition that no longer exists, and one in the shard, or versions repeat. `--force-members` already gives both, and a flag cannot be retried by accident.
 
+A tester (a model) noted that a restart between the root group's epoch and the shard's would have founded the shard with version 1. The layout, and not only the flag,
+now makes its replicas start an epoch.
+
 **Cost.** Giving up a shard takes a restart of all nodes.
 
-**Tests.** Those of N5.
+**Tests.** Those of N5, and `ReplicaManagerTest.shardWhoseLossIsAcceptedStartsAnEpochAlsoAfterARestartWithoutAFlag`.

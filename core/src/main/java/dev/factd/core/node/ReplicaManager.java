@@ -6,6 +6,7 @@ import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.shard.ShardReplica;
@@ -77,6 +78,10 @@ final class ReplicaManager {
           if (Layouts.isRecovering(layout, shard)) {
             consensus.forceMembersAtOpen(
                 groupId, Set.copyOf(Layouts.getDesiredReplicas(placement)));
+          } else if (ShardFounding.isAwaitingRestart(layout, shard)) {
+            // This run of the node may have no recovery flag, and only an epoch avoids old
+            // versions.
+            consensus.forceMembersAtOpen(groupId, Set.copyOf(Layouts.listNodeIds(layout)));
           }
           openReplica(shard, placement);
         }

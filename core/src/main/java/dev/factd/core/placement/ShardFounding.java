@@ -76,6 +76,15 @@ public final class ShardFounding {
     return next.build();
   }
 
+  /**
+   * Returns whether keys are routed to a shard that has had no leader since its loss was accepted.
+   */
+  public static boolean isAwaitingRestart(ClusterLayout layout, int shard) {
+    return layout.getAcceptedLossShardsList().contains(shard)
+        && shard < Layouts.getShardMap(layout).shardCount()
+        && !isFounded(layout.getShards(shard));
+  }
+
   /** Returns false if a forced membership has dropped every node with a replica of the shard. */
   public static boolean hasMemberHost(ClusterLayout layout, int shard) {
     return !layout.getLostNodesList().containsAll(Layouts.listHosts(layout.getShards(shard)));

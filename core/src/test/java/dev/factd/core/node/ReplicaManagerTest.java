@@ -106,6 +106,15 @@ class ReplicaManagerTest {
     assertThat(calls).containsExactly("destroy 1");
   }
 
+  @Test
+  void shardWhoseLossIsAcceptedStartsAnEpochAlsoAfterARestartWithoutAFlag() {
+    layout = createLayout(EPOCH, 0, 0).toBuilder().addAcceptedLossShards(1).build();
+
+    createManager(new LocalShards()).updateReplicas();
+
+    assertThat(calls).containsExactly("openGroup 1", "forceMembersAtOpen 2", "openGroup 2");
+  }
+
   private void adoptLayout(ClusterLayout next) {
     layout = next;
     manager.updateReplicas();
