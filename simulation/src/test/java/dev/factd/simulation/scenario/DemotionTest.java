@@ -6,6 +6,7 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
@@ -151,6 +152,21 @@ class DemotionTest {
       context.cluster.crashNode(1);
 
       startAndWaitUntilReady(context, 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a node without a readable layout file takes its data directory as new")
+  void nodeWithADamagedLayoutFileJoinsARestartOfAllNodes() {
+    try (TestCluster context = new TestCluster(1)) {
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+      // A server ignores a layout file whose checksum is wrong.
+      context.cluster.getConsensus().saveLayout(1, ClusterLayout.getDefaultInstance());
+      List.of(0, 1, 2).forEach(context.cluster::startNode);
+      context.runFor(15_000);
+
+      assertThat(getStatus(context, 1).getRoot().getRecoveryDetail())
+          .doesNotContain("this data directory is new");
     }
   }
 
