@@ -6,6 +6,6 @@
 
 **Cause.** The JSON mapping treats null as an absent field.
 
-**Fix.** A put refuses a null value, unless it has `value_base64`.
+**Fix.** A put refuses a null `value` or `value_base64`, unless it has the other. A second tester (a model) found that the first fix missed the latter.
 
 **Test.** `HttpFramingTest.refusesANullValue`.

@@ -85,7 +85,8 @@ final class ProtoJsonParser {
       if (value.isNull()) {
         // An empty value would replace the stored one.
         if (builder instanceof Put.Builder
-            && property.getKey().equals("value")
+            && field.getNumber() == Put.VALUE_FIELD_NUMBER
+            && !object.hasNonNull("value")
             && !object.hasNonNull("value" + ProtoJson.BASE64_SUFFIX)) {
           throw createInvalidArgument(fieldPath + " is null; an empty value is \"\"");
         }

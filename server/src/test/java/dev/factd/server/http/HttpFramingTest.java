@@ -123,9 +123,10 @@ final class HttpFramingTest {
     assertThat(writtenValues).isEmpty();
   }
 
-  @Test
-  void refusesANullValue() throws IOException {
-    String body = "{\"changes\": [{\"put\": {\"key\": \"rate\", \"value\": null}}]}";
+  @ParameterizedTest
+  @ValueSource(strings = {"value", "value_base64"})
+  void refusesANullValue(String field) throws IOException {
+    String body = "{\"changes\": [{\"put\": {\"key\": \"rate\", \"" + field + "\": null}}]}";
     assertThat(
             sendRequest(
                 "POST /v1/write HTTP/1.1|Host: 127.0.0.1|Content-Type: application/json|Content-Length: "
@@ -133,7 +134,7 @@ final class HttpFramingTest {
                     + "||"
                     + body))
         .startsWith("HTTP/1.1 400")
-        .contains("value is null");
+        .contains(field + " is null");
     assertThat(writtenValues).isEmpty();
   }
 
