@@ -11,8 +11,9 @@ the other cluster's data, and `verify` accepted it.
 
 A second tester (a model) then put a *restored* copy of the cluster at the advertised address. It has the same uid, so the backup still took it, and so did both
 SDKs, for which its epoch was the newer one. Calls to advertised addresses now also name the restore that they expect, and only a configured endpoint can change that.
+A third tester (a model) reached the copy through a relay, which now names its own restore.
 A copy that 0.4.0 restored has no restore revision, and SDKs of 0.4.0 send none.
 
 **Cost.** A header and a topology field. A client whose configured endpoints are all gone after a restore needs a restart. One more call for each node, and 5 s for each advertised address that is silent.
 
-**Tests.** `BackupRoutingTest`, and `conformance/test_python_restored_copy.py`.
+**Tests.** `BackupRoutingTest`, `GrpcServerTest.relayReachesNoRestoredCopyOfItsCluster`, and `conformance/test_python_restored_copy.py`.

@@ -96,7 +96,14 @@ public final class RelayInterceptor implements ServerInterceptor {
     var _ =
         topologySupplier
             .get()
-            .thenApplyAsync(topology -> channels.getChannel(targetId, topology), loop)
+            .thenApplyAsync(
+                topology -> {
+                  // A restored copy of this cluster may run at the target's address.
+                  relayedHeaders.put(
+                      Headers.RESTORE_REVISION, Long.toString(topology.getRestoreRevision()));
+                  return channels.getChannel(targetId, topology);
+                },
+                loop)
             .whenCompleteAsync(
                 (channel, failure) -> {
                   if (failure == null) {

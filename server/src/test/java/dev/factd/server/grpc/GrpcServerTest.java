@@ -91,6 +91,7 @@ final class GrpcServerTest {
   private volatile ByteString lookupValue = ByteString.EMPTY;
   private volatile Authorizer.Grant grant = () -> {};
   private volatile long recoveryEpoch;
+  private volatile long restoreRevision;
   private final Closer resources = Closer.create();
   private NodeApi node;
   private GrpcServer server;
@@ -106,6 +107,7 @@ final class GrpcServerTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getNodeId" -> 2;
+                  case "getRestoreRevision" -> restoreRevision;
                   case "write" -> writeHandler.apply((WriteRequest) arguments[0]);
                   case "openWorkSession" -> openSession((Session.Sink<WorkResponse>) arguments[0]);
                   case "lookup" -> {
@@ -573,6 +575,16 @@ final class GrpcServerTest {
     assertThatThrownBy(call::read).hasMessageContainingAll("UNAVAILABLE", "new recovery epoch");
     assertThat(trailers.get().getAll(Headers.RECOVERY_EPOCH)).containsExactly("8");
     assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
+  }
+
+  @Test
+  void relayReachesNoRestoredCopyOfItsCluster() throws Exception {
+    restoreRevision = 7;
+    writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+    var relayed = FactdGrpc.newBlockingV2Stub(startRelay());
+
+    assertThatThrownBy(() -> relayed.write(WriteRequest.getDefaultInstance()))
+        .hasMessageContainingAll("UNAVAILABLE", "restore revision 7");
   }
 
   @Test
