@@ -156,6 +156,19 @@ class DemotionTest {
   }
 
   @Test
+  @ExpectedToFail("voters that have all restarted cannot rule out a recovery on the demoted node")
+  void bothVotersRestartBesideADeadNode() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.crashNode(2);
+      context.runFor(10_000);
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+
+      startAndWaitUntilReady(context, 0, 1);
+    }
+  }
+
+  @Test
   @ExpectedToFail("a node without a readable layout file takes its data directory as new")
   void nodeWithADamagedLayoutFileJoinsARestartOfAllNodes() {
     try (TestCluster context = new TestCluster(1)) {
