@@ -16,6 +16,9 @@ final class Attempt {
   /** Whether the run asked for several inputs at once, of which only one blocks it at a time. */
   boolean isBatchRead;
 
+  /** The inputs were left out of {@link #closure} for lack of memory. */
+  boolean areInputsOmitted;
+
   /** The runs that failed or lost their lease. */
   int count;
 

@@ -5,6 +5,7 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
@@ -45,7 +46,8 @@ final class LeaseReads {
   private final LeaseTable leases;
   private final InputResolver resolver;
   private final InputSubscriber subscriber;
-  // The leases whose reads wait for room on their streams. May hold leases that have ended.
+  // The leases whose reads wait for room on their streams, or for an import. May hold leases that
+  // have ended.
   private final List<ActiveLease> pausedLeases = new ArrayList<>();
 
   LeaseReads(
@@ -96,9 +98,7 @@ final class LeaseReads {
     PendingRead read = Objects.requireNonNull(lease.pendingRead);
     long now = term.loop().getNanoTime();
     if (!lease.offer.getSession().sink.hasRoom()) {
-      read.closeWait();
-      read.progressNanos = now;
-      pausedLeases.add(lease);
+      pauseRead(lease, read, now);
       return;
     }
     while (!read.isComplete()) {
@@ -109,6 +109,18 @@ final class LeaseReads {
       } catch (RequestException _) {
         parkTask(lease, read.request, List.of());
         return;
+      } catch (ImportRefusedException e) {
+        if (e.isTemporary()) {
+          pauseRead(lease, read, now);
+        } else {
+          lease.takePendingRead();
+          lease
+              .offer
+              .getSession()
+              .answerRead(read.request, Outcome.OUTCOME_LIMIT_EXCEEDED, List.of());
+          leases.failForMemory(lease, lease.computation, "the closures of the inputs");
+        }
+        return;
       }
       if (input == null) {
         awaitInput(lease, read, next);
@@ -117,6 +129,12 @@ final class LeaseReads {
       read.addInput(input, now);
     }
     sendInputs(lease, read);
+  }
+
+  private void pauseRead(ActiveLease lease, PendingRead read, long now) {
+    read.closeWait();
+    read.progressNanos = now;
+    pausedLeases.add(lease);
   }
 
   private void awaitInput(ActiveLease lease, PendingRead read, InputRef next) {
@@ -157,8 +175,16 @@ final class LeaseReads {
         .skip(read.inputs.size())
         .limit(keyCount)
         .map(InputRef::of)
-        .filter(input -> input.isFact() && resolver.resolveInput(input) == null)
+        .filter(input -> input.isFact() && isMissing(input))
         .toList();
+  }
+
+  private boolean isMissing(InputRef fact) {
+    try {
+      return resolver.resolveInput(fact) == null;
+    } catch (ImportRefusedException _) {
+      return false;
+    }
   }
 
   private void sendInputs(ActiveLease lease, PendingRead read) {

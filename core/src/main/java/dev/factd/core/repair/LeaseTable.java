@@ -26,6 +26,9 @@ final class LeaseTable {
   /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
   static final int MAX_ATTACHED_BYTES = 2 << 20;
 
+  /** A failed task keeps up to this many inputs without asking for the memory. */
+  static final int MAX_UNCOUNTED_INPUT_COUNT = 16;
+
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_ENDED_COUNT = 1 << 16;
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
@@ -170,6 +173,29 @@ final class LeaseTable {
    * superseded inputs is only repeated.
    */
   void fail(ActiveLease lease, Computation computation, String message, Outcome cause) {
+    fail(lease, computation, message, cause, false);
+  }
+
+  /**
+   * Like {@link #fail}, because a node lacks the memory for {@code subject}. The inputs of a wide
+   * run are not kept, since they would take more than that. No change of them ends the shortage.
+   */
+  void failForMemory(ActiveLease lease, Computation computation, String subject) {
+    boolean isWide = computation.inputs().size() > MAX_UNCOUNTED_INPUT_COUNT;
+    fail(
+        lease,
+        isWide ? computation.withoutAnyInput() : computation,
+        "a node lacks the memory for " + subject + "; see 'factd status'",
+        Outcome.OUTCOME_LIMIT_EXCEEDED,
+        isWide);
+  }
+
+  private void fail(
+      ActiveLease lease,
+      Computation computation,
+      String message,
+      Outcome cause,
+      boolean areInputsOmitted) {
     Task task = lease.task;
     task.hints = computation.getInputRefs();
     if (lease.isSuperseded || !tasks.isCurrent(computation)) {
@@ -179,6 +205,7 @@ final class LeaseTable {
     }
     end(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
+    attempt.areInputsOmitted = areInputsOmitted;
     attempt.failedOffer = lease.offer;
     attempt.count++;
     // A limit of the nodes says nothing about the worker.

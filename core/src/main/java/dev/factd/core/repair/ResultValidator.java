@@ -3,10 +3,13 @@ package dev.factd.core.repair;
 import com.google.common.base.Ascii;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultValidator {
   private static final int MAX_FAILURE_LENGTH = 2000;
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final MemorySize FAILED_INPUT_SIZE = new MemorySize(96, 8);
   private static final long MAX_REPORTED_MICROS = TimeUnit.HOURS.toMicros(1);
   // No repair waits for an outcome, so it can travel with the next lease.
   private static final long OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -34,6 +38,7 @@ final class ResultValidator {
   private final LeaseTable leases;
   private final WorkerPool workers;
   private final CommitWriter commits;
+  private final MemoryAdmission admission;
 
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
 
@@ -42,12 +47,14 @@ final class ResultValidator {
       TaskTable tasks,
       LeaseTable leases,
       WorkerPool workers,
-      CommitWriter commits) {
+      CommitWriter commits,
+      MemoryAdmission admission) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
     this.workers = workers;
     this.commits = commits;
+    this.admission = admission;
   }
 
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
@@ -176,7 +183,7 @@ final class ResultValidator {
       case RESULT_KIND_FAIL -> {
         lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
         String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
-        leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        recordFailure(lease, computation, message);
       }
       case RESULT_KIND_RELEASE -> leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       case RESULT_KIND_RENEW, UNRECOGNIZED -> {}
@@ -190,6 +197,33 @@ final class ResultValidator {
     if (attempt != null && attempt.failedOffer != null) {
       attempt.failedOffer.recordSuccessElsewhere(now);
     }
+  }
+
+  /** A failed task keeps the run's inputs as hints, in a closure, and in the index. */
+  private void recordFailure(ActiveLease lease, Computation computation, String message) {
+    Attempt previous = lease.task.attempt;
+    int addedCount =
+        computation.inputs().size() - (previous == null ? 0 : previous.closure.getEntryCount());
+    MemoryAdmission.Refusal refusal = null;
+    if (addedCount > LeaseTable.MAX_UNCOUNTED_INPUT_COUNT) {
+      MemorySize size = FAILED_INPUT_SIZE.multipliedBy(addedCount);
+      refusal = admission.tryReserve(size, MemoryLevel.GROWTH);
+      if (refusal == null) {
+        admission.endStep(size);
+      }
+    }
+    if (refusal == null) {
+      leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+    } else if (refusal.isTemporary()) {
+      deferRun(lease);
+    } else {
+      leases.failForMemory(lease, computation, "the inputs of a failed run");
+    }
+  }
+
+  private void deferRun(ActiveLease lease) {
+    leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+    tasks.defer(lease.task, MEMORY_RETRY_NANOS);
   }
 
   private Outcome commitResult(ActiveLease lease, Computation computation, Result result) {
@@ -213,14 +247,11 @@ final class ResultValidator {
             ? StaleFinder.UNKNOWN_KEY
             : commits.writeCommit(task, stored, computation, result.getValue(), lease.counter);
     if (changedHash == CommitWriter.LACKS_MEMORY) {
-      String message =
-          "a node lacks the memory for a value of " + valueBytes + " bytes; see 'factd status'";
-      leases.fail(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
+      leases.failForMemory(lease, computation, "a value of " + valueBytes + " bytes");
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }
     if (changedHash == CommitWriter.AWAITS_MEMORY_REPORT) {
-      leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
-      tasks.defer(task, MEMORY_RETRY_NANOS);
+      deferRun(lease);
       return Outcome.OUTCOME_TOKEN_SUPERSEDED;
     }
     if (changedHash != CommitWriter.COMMITTED) {

@@ -120,7 +120,7 @@ final class RunHistory {
             attempt.closure,
             attempt.requiredInputs,
             keyLists.intern(inheritedKeyHashes),
-            isTruncated || attempt.isBatchRead,
+            isTruncated || attempt.isBatchRead || attempt.areInputsOmitted,
             Closure.EMPTY,
             false));
   }

@@ -72,7 +72,7 @@ public final class ShardRepairs {
     leases = new LeaseTable(term, tasks, workers, crashBackoff);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
-    InputResolver resolver = new InputResolver(term, host, index);
+    InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
     waits = new InputWaits(term.loop(), tasks, subscriber);
@@ -80,7 +80,7 @@ public final class ShardRepairs {
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
-    results = new ResultValidator(term, tasks, leases, workers, commits);
+    results = new ResultValidator(term, tasks, leases, workers, commits, host.getMemoryAdmission());
     starter =
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);

@@ -8,6 +8,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.worker.FunctionState;
@@ -173,6 +174,13 @@ final class TaskStarter {
       } catch (RequestException _) {
         tasks.defer(task, 0);
         return null;
+      } catch (ImportRefusedException e) {
+        if (e.isTemporary()) {
+          tasks.defer(task, 0);
+          return null;
+        }
+        // The run may not need the hint. Otherwise its read fails it.
+        return inputs;
       }
       if (input != null) {
         // No lease carries the values past this size.

@@ -308,6 +308,7 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.requiredInputs = requiredInputs;
     attempt.lacksInput = false;
     attempt.isBatchRead = false;
+    attempt.areInputsOmitted = false;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);

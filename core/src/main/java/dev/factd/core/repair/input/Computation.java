@@ -47,6 +47,11 @@ public record Computation(
         factHash, keyRevision, functionHash, functionRevision, changeCount, read);
   }
 
+  public Computation withoutAnyInput() {
+    return new Computation(
+        factHash, keyRevision, functionHash, functionRevision, changeCount, List.of());
+  }
+
   public void addOwnEntries(ClosureBuilder closure) {
     closure.addEntry(factHash, keyRevision);
     closure.addEntry(functionHash, functionRevision);

@@ -7,12 +7,19 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.fact.SegmentStore;
+import dev.factd.core.fact.SegmentTransfer;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.root.RootRecord;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class InputResolver {
   private static final long MAX_CACHED_BYTES = 8 << 20;
   private static final int COPY_OVERHEAD_BYTES = 256;
+  static final long IMPORT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The input's leader found {@code record} current at {@code checkedRevision}. */
-  private record Copy(FactRecord record, long checkedRevision) {
+  private record Copy(
+      FactRecord record,
+      long checkedRevision,
+      long receivedNanos,
+      @Nullable ImportRefusedException refusal) {
     long getByteCount() {
       return record.getBytes().length + (long) COPY_OVERHEAD_BYTES;
     }
@@ -35,16 +47,19 @@ public final class InputResolver {
   private final LeaderTerm term;
   private final ShardRouter router;
   private final DependencyIndex index;
+  private final MemoryAdmission admission;
   private final ReadBatch readBatch = new ReadBatch(ReadBatch.CAPACITY);
   // Least recently used first.
   private final Object2ObjectLinkedOpenCustomHashMap<InputRef, Copy> copies =
       new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
   private long cachedBytes;
 
-  public InputResolver(LeaderTerm term, ShardRouter router, DependencyIndex index) {
+  public InputResolver(
+      LeaderTerm term, ShardRouter router, DependencyIndex index, MemoryAdmission admission) {
     this.term = term;
     this.router = router;
     this.index = index;
+    this.admission = admission;
   }
 
   /** Starts to load the local copies of the records' first input facts into the CPU cache. */
@@ -63,7 +78,7 @@ public final class InputResolver {
 
   /**
    * Returns null for a fact of which this node has no current copy. Throws UNAVAILABLE for evidence
-   * while the node loads a snapshot of it.
+   * while the node loads a snapshot of it, and {@link ImportRefusedException} for a fact.
    */
   public @Nullable ResolvedInput resolveInput(InputRef input) {
     if (!input.isFact()) {
@@ -71,10 +86,17 @@ public final class InputResolver {
     }
     FactStore source = router.getLocalStore(router.getShard(input));
     FactRecord record = source == null ? null : source.findCurrent(input.getHash(), input.getKey());
-    if (source != null && record != null && importSegments(record, source.getSegments()::get)) {
+    if (source != null
+        && record != null
+        && importSegments(record, source.getSegments()::get, true)) {
       return ResolvedInput.of(input, record);
     }
     Copy copy = copies.getAndMoveToLast(input);
+    if (copy != null
+        && copy.refusal() != null
+        && term.loop().getNanoTime() - copy.receivedNanos() < IMPORT_RETRY_NANOS) {
+      throw copy.refusal();
+    }
     return copy != null
             && term.store().isCurrent(copy.record())
             && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
@@ -114,13 +136,19 @@ public final class InputResolver {
 
   /** Caches a commit from {@code message}. A missing segment makes the copy not current. */
   void addCopy(InputRef input, FactRecord record, ShardMessage message) {
-    importSegments(
-        record,
-        segmentId ->
-            message.containsSegments(segmentId)
-                ? message.getSegmentsOrThrow(segmentId).toByteArray()
-                : null);
-    Copy copy = new Copy(record, message.getRevision());
+    ImportRefusedException refusal = null;
+    try {
+      importSegments(
+          record,
+          segmentId ->
+              message.containsSegments(segmentId)
+                  ? message.getSegmentsOrThrow(segmentId).toByteArray()
+                  : null,
+          false);
+    } catch (ImportRefusedException e) {
+      refusal = e;
+    }
+    Copy copy = new Copy(record, message.getRevision(), term.loop().getNanoTime(), refusal);
     Copy replaced = copies.putAndMoveToLast(input, copy);
     cachedBytes += copy.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
     while (cachedBytes > MAX_CACHED_BYTES) {
@@ -135,14 +163,52 @@ public final class InputResolver {
     }
   }
 
-  /** Logs the record's segments that this shard lacks. Returns false if {@code source} does too. */
-  private boolean importSegments(FactRecord record, SegmentStore.Source source) {
+  /** Whether the nodes have the memory for one more part of a large closure. */
+  boolean admitPart() {
+    MemorySize size = new MemorySize(SegmentTransfer.PART_BYTES, SegmentTransfer.PART_BYTES);
+    boolean isAdmitted = admission.tryReserve(size, MemoryLevel.VARIATION) == null;
+    if (isAdmitted) {
+      admission.endStep(size);
+    }
+    return isAdmitted;
+  }
+
+  /**
+   * Logs the record's segments that this shard lacks. Returns false if {@code source} does too.
+   * {@code waitsForLog} if the source is still there once a full log has room.
+   */
+  private boolean importSegments(
+      FactRecord record, SegmentStore.Source source, boolean waitsForLog) {
     Closure closure = record.getListedClosure();
-    return closure.getSegmentCount() == 0
-        || SegmentStore.visitSegments(
+    if (closure.getSegmentCount() == 0) {
+      return true;
+    }
+    Map<Long, byte[]> missing = new LinkedHashMap<>();
+    boolean isComplete =
+        SegmentStore.visitSegments(
             closure,
             source,
-            segmentId -> !term.store().getSegments().contains(segmentId),
-            index::addSegment);
+            id -> !term.store().getSegments().contains(id) && !missing.containsKey(id),
+            missing::put);
+    if (missing.isEmpty()) {
+      return isComplete;
+    }
+    if (waitsForLog && term.log().isFull()) {
+      throw new ImportRefusedException(true);
+    }
+    // The postings of a segment take about as much as its encoding.
+    MemorySize size =
+        missing.values().stream()
+            .map(
+                bytes -> MemorySize.ofRecord(bytes.length).plus(MemorySize.ofOffHeap(bytes.length)))
+            .reduce(MemorySize.ZERO, MemorySize::plus);
+    MemoryAdmission.Refusal refusal = admission.tryReserve(size, MemoryLevel.VARIATION);
+    if (refusal != null) {
+      throw new ImportRefusedException(refusal.isTemporary());
+    }
+    missing.forEach(index::addSegment);
+    Runnable endStep = () -> admission.endStep(size);
+    term.log().addCallback(endStep, endStep);
+    return isComplete;
   }
 }

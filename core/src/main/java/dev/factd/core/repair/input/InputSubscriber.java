@@ -172,7 +172,15 @@ public final class InputSubscriber {
     for (long segmentId : update.getSegmentIdsList()) {
       resolver.importSegment(segmentId, message.getSegmentsOrThrow(segmentId));
     }
-    term.log().afterApplied(() -> repeatOpenRequest(input), () -> {});
+    term.log().afterApplied(() -> requestNextPart(input), () -> {});
+  }
+
+  private void requestNextPart(RequestedInput input) {
+    if (input.userCount == 0 || input.isDelivered() || resolver.admitPart()) {
+      repeatOpenRequest(input);
+    } else {
+      term.loop().schedule(InputResolver.IMPORT_RETRY_NANOS, () -> requestNextPart(input));
+    }
   }
 
   private void repeatOpenRequest(RequestedInput input) {
