@@ -218,6 +218,7 @@ class FaultProxy:
         self.target_port = target_port
         self.connection_count = 0
         self.bytes_per_second: float | None = None
+        self.connect_delay_s = 0.0
         self._listener = socket.socket()
         # A small buffer makes the writes of a client block soon after the proxy stops reading.
         self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
@@ -248,6 +249,7 @@ class FaultProxy:
                     threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
 
     def _copy_bytes(self, source: socket.socket, target: socket.socket) -> None:
+        time.sleep(self.connect_delay_s)
         with suppress(OSError):
             while (data := source.recv(1 << 14)) and source not in self._frozen_sockets:
                 target.sendall(data)

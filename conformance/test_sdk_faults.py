@@ -282,6 +282,15 @@ def test_silent_connection_is_replaced(node: FakeNode, proxy: FaultProxy, connec
     node.take_consumer_stream()
 
 
+def test_streams_open_although_every_new_connection_is_slow(
+    node: FakeNode, proxy: FaultProxy, connect: Connect
+) -> None:
+    proxy.connect_delay_s = 2.5
+    sdk = connect(proxy.address)
+    sdk.call("publish_value", "key", "value")
+    wait_until(lambda: node.writes)
+
+
 def test_blocked_socket_does_not_suspend_the_timeout(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:
     sdk = connect(proxy.address)
     # This opens the flow control window, so that the next write reaches the socket.

@@ -23,7 +23,9 @@ SERVICE_PATH = "/factd.v1.Factd/"
 PROBE_TIMEOUT_S = 1.5
 _MIN_BACKOFF_S = 0.005
 _MAX_BACKOFF_S = 0.5
-_MIN_CONNECTION_AGE_S = 1
+_CONNECT_TIMEOUT_S = 20
+# Calls that started before a slow connection opened time out within this time.
+_SLOW_CONNECTION_GRACE_S = 3
 _CLOSE_TIMEOUT_S = 1
 _POLL_INTERVAL_S = 1
 
@@ -45,6 +47,8 @@ class Cluster:
         self._connections_by_address: dict[str, Connection] = {}
         # Includes the replaced connections that still have calls.
         self._all_connections: WeakSet[Connection] = WeakSet()
+        # The addresses with a replaced connection that may still open.
+        self._opening_addresses: set[str] = set()
         self._ca_certificates = self._read_ca_file()
         # In order of preference.
         self._addresses = self.options.list_endpoints()
@@ -102,7 +106,7 @@ class Cluster:
             connection = self._connections_by_address.get(address)
             if (
                 connection
-                and time.monotonic() - connection.creation_time > _MIN_CONNECTION_AGE_S
+                and time.monotonic() > connection.min_reconnect_time
                 and all(node.client_address != address for node in self.topology.nodes)
             ):
                 self.replace_connection(connection)
@@ -112,6 +116,14 @@ class Cluster:
         with self._lock:
             if self._connections_by_address.get(connection.address) is connection:
                 del self._connections_by_address[connection.address]
+                if not connection.has_response and connection.address not in self._opening_addresses:
+                    # The client may be closed, and no thread can start while the interpreter exits.
+                    with suppress(FactdError, RuntimeError):
+                        probe = self.start_probe(connection, None)
+                        threading.Thread(
+                            target=self._adopt_slow_connection, args=[probe], name="factd-connect", daemon=True
+                        ).start()
+                        self._opening_addresses.add(connection.address)
                 connection.release_reference()
 
     def wait_before_retry(self, failure_count: int, deadline: float) -> bool:
@@ -156,6 +168,27 @@ class Cluster:
                 self._addresses = [
                     address for address in dict.fromkeys(self._addresses + current) if address in current
                 ]
+
+    def _adopt_slow_connection(self, probe: "Attempt[Topology]") -> None:
+        """Use a replaced connection again if it answers before its successor, which may be as slow to open."""
+        connection = probe.connection
+        with closing(probe):
+            with suppress(FactdError):
+                if probe.wait_for_end(_CONNECT_TIMEOUT_S):
+                    probe.read_response()
+            with self._lock:
+                self._opening_addresses.discard(connection.address)
+                successor = self._connections_by_address.get(connection.address)
+                if (
+                    connection.has_response
+                    and connection.ca_certificates == self._ca_certificates
+                    and not (successor and successor.has_response)
+                ):
+                    connection.add_reference()
+                    connection.min_reconnect_time = time.monotonic() + _SLOW_CONNECTION_GRACE_S
+                    self._connections_by_address[connection.address] = connection
+                    if successor:
+                        successor.release_reference()
 
     def _create_headers(self, connection: Connection, node_id: int | None) -> list[tuple[str, str]]:
         headers = []
@@ -232,6 +265,7 @@ class Attempt(Generic[Response]):
             # A node checks the uid of all other calls itself.
             identity.check_cluster_uid(address, response.cluster_uid, response.restore_revision)
         identity.check_response(address, self._future)
+        self.connection.has_response = True
         if isinstance(response, Topology):
             self._cluster.record_topology(response)
         return response

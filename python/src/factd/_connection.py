@@ -21,6 +21,7 @@ _CHANNEL_OPTIONS = [
     # Otherwise a new channel would share the TCP connection of the channel that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+_MIN_CONNECTION_AGE_S = 1
 _EPOCH_HEADER = "factd-recovery-epoch"
 
 
@@ -29,7 +30,10 @@ class Connection:
 
     def __init__(self, address: str, ca_certificates: bytes | None) -> None:
         self.address = address
-        self.creation_time = time.monotonic()
+        # Until then, a failed call does not replace a connection to a load balancer.
+        self.min_reconnect_time = time.monotonic() + _MIN_CONNECTION_AGE_S
+        self.ca_certificates = ca_certificates
+        self.has_response = False
         self.closed = threading.Event()
         if ca_certificates is None:
             self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
