@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
@@ -26,6 +27,9 @@ final class PendingWrite extends Call<WriteResponse> {
 
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
+
+  /** The group whose merged write has this write's changes. Set before the call is queued. */
+  @Nullable WriteGroup group;
 
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {
