@@ -1,11 +1,14 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.simulation.client.Job;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A worker that reports the starts of its runs costs a fact nothing for the time in its queue. */
 class RunStartTest {
@@ -69,6 +72,41 @@ class RunStartTest {
       }
 
       context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
+    }
+  }
+
+  /** The worker has one slot, and runs its leases in order. */
+  @SeededTest
+  void factsThatOnlySharedAQueueWithCrashingOnesAreNotDelayed(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> healthyKeys =
+          IntStream.range(0, 200).mapToObj(index -> "quote" + index).toList();
+      for (int index = 0; index < healthyKeys.size(); index++) {
+        context.defineFact(healthyKeys.get(index));
+        if (index % 10 == 9) {
+          context.defineFact("poison" + index);
+        }
+      }
+      ManualWorker worker = startWorker(context);
+      for (long endNanos = context.scheduler.getTimeNanos() + 5 * SECOND;
+          context.scheduler.getTimeNanos() < endNanos;
+          context.runFor(1)) {
+        if (worker.hasJob()) {
+          Job job = worker.takeJob();
+          if (job.needsStartConfirmation()) {
+            worker.confirmStart(job);
+          }
+          if (job.getKey().startsWith("poison")) {
+            worker.close();
+            worker = startWorker(context);
+          } else {
+            worker.commitJob(job);
+          }
+        }
+      }
+
+      assertThat(healthyKeys)
+          .allMatch(key -> !context.cluster.getHistory().getNotices(key).isEmpty());
     }
   }
 

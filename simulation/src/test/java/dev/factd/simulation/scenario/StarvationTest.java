@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under 50 writes a second, every fact commits within a bound if its repair fits into one hold. */
 class StarvationTest {
@@ -173,6 +174,19 @@ class StarvationTest {
       context.waitUntil(context.transport::isIdle);
       context.waitUntilValid("level/1");
       assertThat(getLeaderStatus(context).getTooSlowCount()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A commit needs its closure unchanged, and no write is held for more than 16 s")
+  void chainThatExceedsTheLongestHoldCommitsWhileTheWritesGoOn() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFact(context, "level/0", 9_000, Key.ofEvidence("rate"));
+      startRepairs(context, defineChain(context, 2, 9_000));
+
+      ChurnResult result = runChurn(context, 60, List.of("level/1"), _ -> List.of("rate"));
+
+      assertThat(result.longestGapMillis).isLessThan(59_000);
     }
   }
 
