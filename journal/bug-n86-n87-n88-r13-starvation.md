@@ -21,7 +21,7 @@ longest stale time is 49 s, in runs of 90 s and of 180 s.
 
 **Option not taken.** Holding all writes needs no closure, but would delay writers that have nothing to do with the fact. It remains for closures above 262,144 keys.
 
-**Cost.** Writes to a starved fact's closure wait for its repair: up to 2.2 s in the case of N86, where the total now commits 11 times a minute. In the overload above, their p99 rose from 1 s to 12 s. A chain of
+**Cost.** Writes to a starved fact's closure wait for its repair: up to 2.2 s in the case of N86, where the total now commits 11 times a minute. In the overload above, their p99 rose from 1 s to 12 s. On real processes with 165,000 facts and a badly overloaded machine, the oldest repair stayed below 75 s, but many writes reached the client's timeout of 20 s. A chain of
 more than 1 s loses about 3 s for each commit, because it must be seen to starve each time; its writes are held for less time in return.
 
 ## A repair of more than 16 s

@@ -1,10 +1,12 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,14 +34,18 @@ final class InputWaits {
   /** A timer keeps its task in memory until it is due, and most waits end within this time. */
   private static final long HINT_WATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
+  private final EvidenceTable evidence;
   // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
 
-  InputWaits(EventLoop loop, TaskTable tasks, InputSubscriber subscriber) {
-    this.timers = new TaskTimers(loop);
+  InputWaits(LeaderTerm term, TaskTable tasks, InputSubscriber subscriber) {
+    this.evidence = term.evidence();
+    this.timers = new TaskTimers(term.loop());
     this.tasks = tasks;
     this.subscriber = subscriber;
   }
@@ -97,8 +103,13 @@ final class InputWaits {
       if (attempt.cycleFailure != null) {
         trackCycleFailure(attempt, inherited != null);
       }
-      tasks.setLacksInput(
-          task, attempt, isRequired && blocker != null && blocker.dependsOnUndefinedFact());
+      boolean lacksInput = isRequired && blocker != null && blocker.dependsOnUndefinedFact();
+      if (lacksInput && blocker != null && awaitsRedefinition(blocker)) {
+        lacksInput = false;
+        // If a delete follows the redefinition, the input's status may never change.
+        timers.addTimer(task, REDEFINITION_RECHECK_NANOS, () -> advanceWait(task));
+      }
+      tasks.setLacksInput(task, attempt, lacksInput);
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
       if (blocker != null && blocker.isBlocked()) {
@@ -128,6 +139,18 @@ final class InputWaits {
       attempt.cycleFailure = null;
     }
     attempt.hasCycleFailureReturned = isInputFailed;
+  }
+
+  /**
+   * Whether the root log has defined the input, although its shard has reported it as undefined.
+   */
+  private boolean awaitsRedefinition(RequestedInput input) {
+    RootRecord row = evidence.getRecord(input.getRef().getHash());
+    return input.getStatus() == InputStatus.INPUT_STATUS_UNDEFINED
+        && row != null
+        && !row.isDeleted()
+        && row.valueVersion() > 0
+        && row.key().equals(input.getRef().copyKey());
   }
 
   static boolean isNeeded(Task task, RequestedInput input) {

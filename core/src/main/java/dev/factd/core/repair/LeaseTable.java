@@ -304,7 +304,9 @@ final class LeaseTable {
       }
       if (isExpired) {
         revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
-      } else if (isOverdue && !lease.offer.getSession().mayBlockHeartbeats()) {
+      } else if (isOverdue
+          && lease.task.function.getWorkerCount() > 1
+          && !lease.offer.getSession().mayBlockHeartbeats()) {
         lease.task.getOrCreateHistory().takeoverCount++;
         release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
@@ -320,7 +322,6 @@ final class LeaseTable {
     FunctionState function = lease.task.function;
     int takeoverCount = lease.task.history == null ? 0 : lease.task.history.takeoverCount;
     long graceNanos = HEARTBEAT_TIMEOUT_NANOS << (2 * Math.min(takeoverCount, 12));
-    return function.getWorkerCount() > 1
-        && now - lease.grantedNanos > graceNanos + 2 * function.getMeanComputeNanos();
+    return now - lease.grantedNanos > graceNanos + 2 * function.getMeanComputeNanos();
   }
 }

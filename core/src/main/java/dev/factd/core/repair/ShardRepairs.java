@@ -57,6 +57,8 @@ public final class ShardRepairs {
   private final Sweeper sweeper;
   private final SegmentCollector segmentCollector;
   private long tickCount;
+  private boolean wasOutboxFull;
+  private long silentWorkerCount;
   private volatile int staleCount;
   private volatile int functionCount;
 
@@ -75,8 +77,8 @@ public final class ShardRepairs {
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
-    waits = new InputWaits(term.loop(), tasks, subscriber);
-    starvedTasks = new StarvedTasks(term, tasks, leases, resolver);
+    waits = new InputWaits(term, tasks, subscriber);
+    starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
@@ -121,6 +123,13 @@ public final class ShardRepairs {
     @Override
     public void onTaskRequested(Task task) {
       cycles.onTaskRequested(task);
+    }
+
+    @Override
+    public boolean isStalled(Task task) {
+      return task.state == Task.State.LEASED
+          ? leases.getLease(task).offer.getWorker().isSilent()
+          : host.isOutboxFull() || task.function.areAllWorkersSilent();
     }
 
     @Override
@@ -193,6 +202,7 @@ public final class ShardRepairs {
       workers.tick(now);
       leases.checkLeases(now);
       reads.checkTimeouts(now);
+      publishStalls();
     }
     reads.resumePausedReads();
     subscriber.tick(now);
@@ -211,6 +221,18 @@ public final class ShardRepairs {
     }
     staleCount = tasks.getAll().size();
     functionCount = workers.getFunctions().size();
+  }
+
+  /**
+   * Tells the readers of this shard's stale facts when their repairs may have stalled or resumed.
+   */
+  private void publishStalls() {
+    long silentCount = workers.countSilentWorkers();
+    if (wasOutboxFull != host.isOutboxFull() || silentWorkerCount != silentCount) {
+      wasOutboxFull = host.isOutboxFull();
+      silentWorkerCount = silentCount;
+      publisher.refreshStatuses();
+    }
   }
 
   public void onRevision(long revision, long[] changedHashes) {

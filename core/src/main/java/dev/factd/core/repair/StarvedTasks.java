@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Finds the tasks whose work is superseded again and again, and protects them in turn: a protected
@@ -67,6 +68,8 @@ final class StarvedTasks {
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final InputResolver resolver;
+  // No hold helps a stalled task.
+  private final Predicate<Task> isStalled;
   // The next to be protected is first.
   private final SequencedSet<Task> unprotectedTasks = new ReferenceLinkedOpenHashSet<>();
   private final Map<Task, Protection> protections = new LinkedHashMap<>();
@@ -76,11 +79,17 @@ final class StarvedTasks {
   private boolean hasChanged;
   private long reportedNanos;
 
-  StarvedTasks(LeaderTerm term, TaskTable tasks, LeaseTable leases, InputResolver resolver) {
+  StarvedTasks(
+      LeaderTerm term,
+      TaskTable tasks,
+      LeaseTable leases,
+      InputResolver resolver,
+      Predicate<Task> isStalled) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
     this.resolver = resolver;
+    this.isStalled = isStalled;
     this.reportedNanos = term.loop().getNanoTime();
   }
 
@@ -98,6 +107,10 @@ final class StarvedTasks {
 
   /** A change has superseded the task's run, or the inputs for which it waited. */
   void recordMiss(Task task) {
+    if (isStalled.test(task)) {
+      clearMisses(task);
+      return;
+    }
     long now = term.loop().getNanoTime();
     LeaseHistory history = task.getOrCreateHistory();
     if (history.missCount++ == 0) {
@@ -196,6 +209,10 @@ final class StarvedTasks {
 
   /** Returns the number of keys that are held for the task. */
   private int updateProtection(Task task, long now) {
+    if (isStalled.test(task)) {
+      clearMisses(task);
+      return 0;
+    }
     Protection protection = Objects.requireNonNull(protections.get(task));
     if (!protection.hasPriority && now - protection.startNanos >= MAX_UNPROTECTED_NANOS) {
       givePriority(task, protection, now);

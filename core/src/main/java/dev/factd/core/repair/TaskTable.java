@@ -46,6 +46,9 @@ final class TaskTable implements InputPublisher.Repairs {
     /** A lookup has started to wait for a task that is LEASED. */
     void onLeaseAwaited(Task task);
 
+    /** Whether a full outbox or silent workers keep an active task from committing. */
+    boolean isStalled(Task task);
+
     /** Another task waits for this one. */
     void onTaskRequested(Task task);
 
@@ -265,7 +268,7 @@ final class TaskTable implements InputPublisher.Repairs {
           attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
       runs.describeReads(record, update);
-    } else if (!task.isActive || task.isTooSlow()) {
+    } else if (!task.isActive || task.isTooSlow() || listener.isStalled(task)) {
       update.setLacksInput(attempt != null && attempt.lacksInput && task.inputWait != null);
       runs.describeReads(record, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
     }

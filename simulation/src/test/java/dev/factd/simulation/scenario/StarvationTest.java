@@ -190,6 +190,42 @@ class StarvationTest {
     }
   }
 
+  @SeededTest
+  void dependentsOfAShardWithAFullOutboxHoldNoWriteForLong(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2, 10_000, 60_000)) {
+      String cost = context.findKey("cost", 0);
+      String quote = context.findKey("quote", 1);
+      defineFact(context, cost, 1, Key.ofEvidence("rate"));
+      defineFact(context, quote, 1, Key.ofFact(cost));
+      startRepairs(context, List.of(quote));
+      context.auditSubscriber.setAbsent(true);
+      for (int index = 0; index < 100; index++) {
+        context.defineFact(context.findKey("report".repeat(30) + index + "/", 0));
+      }
+
+      ChurnResult result = runChurn(context, 20, List.of(), _ -> List.of("rate"));
+
+      assertThat(context.explainFact(cost).getRepairState())
+          .isEqualTo(RepairState.REPAIR_STATE_OUTBOX_FULL);
+      assertThat(result.holdMillis.getMax()).isLessThan(1_100);
+      context.auditSubscriber.setAbsent(false);
+      context.waitUntilValid(quote);
+    }
+  }
+
+  @SeededTest
+  void pausedWorkerHoldsNoWriteForLong(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      defineFact(context, "level/0", 1, Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      defineChain(context, 2, 1).forEach(_ -> worker.commitJob(worker.takeJob()));
+      worker.stopHeartbeats();
+
+      assertThat(runChurn(context, 25, List.of(), _ -> List.of("rate")).holdMillis.getMax())
+          .isLessThan(1_100);
+    }
+  }
+
   private static LeaderStatus getLeaderStatus(TestCluster context) {
     return context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getLeader();
   }

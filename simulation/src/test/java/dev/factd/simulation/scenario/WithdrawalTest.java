@@ -117,6 +117,60 @@ class WithdrawalTest {
     }
   }
 
+  /** The reader's leader knows the input as undefined, since another fact waits for it. */
+  @SeededTest
+  void inputThatTheSameWriteDefinesCausesNoWithdrawal(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      String cost = context.findKey("cost", 0);
+      String quote = context.findKey("quote", 1);
+      Key mode = Key.ofEvidence("mode");
+      context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
+      context.putEvidence("mode", 0);
+      context.defineFact(cost);
+      context.deleteFact(cost);
+      context.defineFact(context.findKey("waiter", 1), Key.ofFact(cost));
+      context.defineFact(
+          quote,
+          new Program(
+              FUNCTION,
+              List.of(new Program.Branch(mode, mode, Key.ofFact(cost))),
+              1_000,
+              1_000_000));
+      context.startWorker();
+      context.waitUntilValid(quote);
+      Change definition =
+          Change.newBuilder()
+              .setRedefineFact(
+                  context.catalog.createDefinition(
+                      cost, TestCluster.createProgram(10, 1), List.of()))
+              .build();
+      // The write passes its checks at the input's shard before that shard pauses.
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              senderId == 1 && receiverId == 0 && channel == Network.PEER_CHANNEL);
+      var _ =
+          context
+              .getApi(1)
+              .write(
+                  context.writer.assignWriteId(
+                      WriteRequest.newBuilder()
+                          .addChanges(definition)
+                          .addChanges(Writer.createPut("mode", 1))));
+      context.runFor(50);
+      context
+          .cluster
+          .getNode(TestCluster.SHARD_LEADER)
+          .getShardLoop(0)
+          .pause(200 * Scheduler.MILLISECOND);
+
+      context.healNetwork();
+
+      assertThat(context.collectNotices(quote))
+          .extracting(Notice::getIsWithdrawn)
+          .containsExactly(false, false);
+    }
+  }
+
   @SeededTest
   void failureOnSupersededEvidenceWithdrawsNothing(long seed) {
     try (TestCluster context = new TestCluster(seed)) {

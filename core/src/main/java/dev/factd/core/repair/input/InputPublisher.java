@@ -195,6 +195,12 @@ public final class InputPublisher {
     }
   }
 
+  /** The status of any repair may have changed. */
+  public void refreshStatuses() {
+    changedHashes.addAll(subscriptions.keySet());
+    publication.queueRun();
+  }
+
   private void publishChanges() {
     LongArrayList batch = new LongArrayList();
     while (!changedHashes.isEmpty() && batch.size() < STEP_SIZE) {

@@ -84,6 +84,11 @@ public final class FunctionState {
     return workerCount;
   }
 
+  public boolean areAllWorkersSilent() {
+    return workerCount > 0
+        && offers.stream().filter(Offer::isCurrent).allMatch(offer -> offer.getWorker().isSilent());
+  }
+
   boolean hasHealthyOffer() {
     return offers.stream().anyMatch(Offer::isHealthy);
   }

@@ -41,6 +41,10 @@ public final class WorkerLink {
     this.session = session;
   }
 
+  public boolean isSilent() {
+    return isSilent;
+  }
+
   public long getLeasedBytes() {
     return leasedBytes;
   }

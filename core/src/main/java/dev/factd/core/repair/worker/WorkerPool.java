@@ -125,6 +125,10 @@ public final class WorkerPool {
     }
   }
 
+  public long countSilentWorkers() {
+    return links.values().stream().filter(WorkerLink::isSilent).count();
+  }
+
   /** Returns an estimate of the round trip to the nearer workers. */
   public long getRoundTripNanos() {
     return roundTripNanos;
