@@ -8,7 +8,7 @@
 | A seed that stalled skipped its history check. | The oracle checks what the answered writes determine. | `IncompleteHistoryTest` |
 | No check required a withdrawal at the time of a failure. | In the simulation, a FAILED answer must not carry the version of a value. | `listing-precedes-withdrawal` |
 | The checker ignored the order of notices. | The first copies of a fact's notices must arrive in version order. | `NoticeValidatorTest` |
-| `factd verify` never used a relay, which needs 16 nodes by default. | It sets the new `--relay-fanout 1`, and `large_minority` cuts a relay off together with its child. | `simulation/mutations/run --verify` on `rule-03-relay-skips-barrier` |
+| `factd verify` never used a relay, which needs 16 nodes by default. | Three seeds in four set the new `--relay-fanout 1`, and `large_minority` cuts a relay off together with its child. | `simulation/mutations/run --verify` on `rule-03-relay-skips-barrier` |
 | The simulation counted a kill or a cut link that it had skipped. | It counts only injected faults. | |
 
 **The bug that this found.** A listing reported a fact as FAILED, with the version of its old commit, while the withdrawal was still being

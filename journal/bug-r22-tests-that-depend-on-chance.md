@@ -4,10 +4,10 @@
 
 | Dependence | Change |
 | --- | --- |
-| A stall of 250 ms starts an election, which voids leases. | `Elections.runInOneTerm` repeats a scenario, up to five times, only for `UnplannedElectionException`. That is thrown for a rejection after a term has changed, or after the assertions that must hold across an election. |
+| A stall of 250 ms starts an election, which voids leases. | `Elections.runInOneTerm` repeats a scenario, up to five times, only for `UnplannedElectionException`. That is thrown for a rejection after a term has changed, or after the assertions that must hold across an election. `StormTest` tests for elections, so it repeats only if `HostStallMonitor` also saw a stall of 100 ms. |
 | A topology may come from a node that lags. | Tests ask the replicas for a leader, and assert on the topology that they waited for. |
 | Another process takes a port between its probe and the node's start. | `startAndWait` moves a new cluster to other ports (`PortConflictTest`). Probes no longer listen, since a spawned process briefly holds a copy of each socket. |
-| `ChurnTest` required progress in each 10 s. | A period also needs its 2,000 rounds of lookups, so it is longer only on a host that cannot keep up. |
+| `ChurnTest` required progress in each 10 s. | A period is extended by the stalls that `HostStallMonitor` measures. Counting rounds of lookups was rejected: a slower product would have extended its own limit. |
 | A storm of `BenchCommandTest` could be sent late in its fault. | The bound counts from the time at which it was due. |
 | A script's cleanup signalled the ids of jobs that had ended. | It signals running jobs only. |
 | `NodeFaultTest` took any timeout as a refusal. | It sends single requests without an SDK, asserts the node's message, and repeats them as a control after the fault. |

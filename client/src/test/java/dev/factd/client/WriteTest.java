@@ -84,15 +84,14 @@ class WriteTest extends ClientTestBase {
 
   @Test
   void lastingOverloadDoesNotShedAWriteThatMayBeApplied() throws Exception {
-    Set<Long> attemptedSequences = ConcurrentHashMap.newKeySet();
+    Set<String> attemptedKeys = ConcurrentHashMap.newKeySet();
     cluster.writes.setHandler(
         exchange -> {
           WriteResponses.Builder responses = WriteResponses.newBuilder();
           for (WriteRequest request : exchange.request().getRequestsList()) {
             long sequence = request.getId().getSequence();
-            boolean isUnknown =
-                request.getChanges(0).getPut().getKey().equals("unknown")
-                    && attemptedSequences.add(sequence);
+            String key = request.getChanges(0).getPut().getKey();
+            boolean isUnknown = key.startsWith("unknown") && attemptedKeys.add(key);
             responses.addResponses(
                 createError(
                         isUnknown
@@ -107,18 +106,21 @@ class WriteTest extends ClientTestBase {
     CountDownLatch shedWrites = new CountDownLatch(30);
 
     while (!shedWrites.await(10, TimeUnit.MILLISECONDS)) {
-      unknownWrites.add(client.put("unknown", VALUE));
+      unknownWrites.add(client.put("unknown" + unknownWrites.size(), VALUE));
       var unused =
           client.put("refused", VALUE).whenComplete((response, error) -> shedWrites.countDown());
     }
     cluster.writes.setHandler(
         exchange -> respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)));
 
-    assertThat(attemptedSequences).isNotEmpty();
-    for (CompletableFuture<WriteResponse> write : unknownWrites) {
-      // A write may be shed before its first attempt.
-      assertThat(write.handle((response, error) -> error).get())
-          .matches(error -> error == null || error instanceof RetryableException);
+    assertThat(attemptedKeys).isNotEmpty();
+    for (int index = 0; index < unknownWrites.size(); index++) {
+      Throwable failure = unknownWrites.get(index).handle((response, error) -> error).get();
+      if (failure != null) {
+        // A write may be shed only before its first attempt.
+        assertThat(failure).isInstanceOf(RetryableException.class);
+        assertThat(attemptedKeys).doesNotContain("unknown" + index);
+      }
     }
   }
 

@@ -47,13 +47,9 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class VerifyCommand implements Callable<Integer> {
-  /**
-   * Small limits, so that five nodes use a relay, and reach the outbox quota and snapshots in a
-   * minute.
-   */
+  /** Small limits, so that a run of a minute reaches the outbox quota and takes snapshots. */
   private static final List<String> SERVER_ARGUMENTS =
       List.of(
-          "--relay-fanout=1",
           "--outbox-quota-bytes=24576",
           "--snapshot-log-bytes=32768",
           "--snapshot-bytes-per-second=1000000",
@@ -124,8 +120,10 @@ public final class VerifyCommand implements Callable<Integer> {
     BenchOptions options = new BenchOptions();
     options.warmupSeconds = 0;
     options.rejoinTimeoutSeconds = rejoinTimeoutSeconds;
+    // With the default fanout, five nodes need no barrier relay.
+    List<String> relayArguments = seed % 4 == 0 ? List.of() : List.of("--relay-fanout=1");
     options.serverArguments =
-        Stream.concat(SERVER_ARGUMENTS.stream(), serverArguments.stream()).toList();
+        Stream.of(SERVER_ARGUMENTS, relayArguments, serverArguments).flatMap(List::stream).toList();
     if (workDirectory != null) {
       options.workDirectory = workDirectory;
     }

@@ -202,14 +202,17 @@ class RecordTableTest {
     IntStream.range(0, count).forEach(index -> table.put(getHash(index), createRecord(index)));
     long fullBytes = table.getMemorySize().offHeapBytes() - slotBytes;
     AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> readerStart = new CompletableFuture<>();
     CompletableFuture<Void> reader =
         CompletableFuture.runAsync(
             () -> {
+              readerStart.complete(null);
               for (int index = 0; !isDone.get(); index = (index + 4) % count) {
                 assertThat(table.get(getHash(index))).isEqualTo(createRecord(index));
               }
             });
 
+    readerStart.join();
     IntStream.range(0, count)
         .filter(index -> index % 4 != 0)
         .forEach(index -> table.remove(getHash(index)));

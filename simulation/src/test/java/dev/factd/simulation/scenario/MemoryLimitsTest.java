@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.FactStatus;
@@ -41,10 +42,14 @@ class MemoryLimitsTest {
   @SeededTest
   void factsWithoutACommitCountWithTheirFutureSize(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      setUsedPercent(context, 50);
+      setUsedPercent(context, 72);
       DefineRequest request =
           context.createDefineRequest(
               IntStream.range(0, 3_000).mapToObj(index -> "quote/" + index).toList());
+      assertThatThrownBy(
+              () -> context.waitFor(context.getApi(1).define(request, Cancellation.NONE)))
+          .hasMessageContaining("75%");
+      setUsedPercent(context, 50);
       context.callWithRetries(api -> api.define(request));
       setUsedPercent(context, 72);
 

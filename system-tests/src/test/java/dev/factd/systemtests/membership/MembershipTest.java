@@ -136,6 +136,13 @@ class MembershipTest {
                 assertThat(topology.getShardsCount()).isEqualTo(8);
                 assertThat(countReplicas(topology, 3)).isEqualTo(6);
               });
+      for (String endpoint : cluster.getEndpoints()) {
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> fetchTopology(endpoint),
+                topology -> topology.getShardsCount() == 8 && countReplicas(topology, 3) == 6);
+      }
       load.waitForNextRound();
       cluster.getNodes().forEach(LocalNode::kill);
       cluster.getNode(3).wipe();

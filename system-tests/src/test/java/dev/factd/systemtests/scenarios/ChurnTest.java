@@ -43,14 +43,13 @@ class ChurnTest extends SharedClusterTestBase {
           BackgroundLoop _ = new BackgroundLoop(CHECK_INTERVAL, churn::checkLookups)) {
         for (int period = 0; period < 6; period++) {
           long periodStartRate = churn.submittedRate.get();
-          long periodEndCheckCount = churn.checkCount.get() + PERIOD.dividedBy(CHECK_INTERVAL);
-          Thread.sleep(PERIOD);
-          // A period lasts longer only while the host runs the lookups below their nominal rate.
-          waitUntil(
-              "the period has ended",
-              () ->
-                  churn.getOldestValidRate() > periodStartRate
-                      || churn.checkCount.get() >= periodEndCheckCount);
+          try (HostStallMonitor host = new HostStallMonitor()) {
+            Thread.sleep(PERIOD);
+            if (churn.getOldestValidRate() <= periodStartRate) {
+              // Only the time for which the host ran counts toward the period.
+              Thread.sleep(host.getStalledTime());
+            }
+          }
           assertThat(churn.getOldestValidRate())
               .as("the rate that every fact has reached in period %s", period)
               .isGreaterThan(periodStartRate);
@@ -97,7 +96,6 @@ class ChurnTest extends SharedClusterTestBase {
   /** Writes increasing rates, and checks lookups of facts whose value is the rate. Thread-safe. */
   private final class Churn {
     final AtomicLong submittedRate = new AtomicLong();
-    final AtomicLong checkCount = new AtomicLong();
     private final AtomicLong acknowledgedRate = new AtomicLong();
     private final Queue<CompletableFuture<?>> writes = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> validRates = new ConcurrentHashMap<>();
@@ -131,7 +129,6 @@ class ChurnTest extends SharedClusterTestBase {
           }
         }
       }
-      checkCount.incrementAndGet();
     }
 
     long getOldestValidRate() {
