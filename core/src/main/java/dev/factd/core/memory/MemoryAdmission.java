@@ -23,10 +23,23 @@ public final class MemoryAdmission {
   // A node has about three copies of an unapplied entry, which then take a tenth of its heap.
   private static final int LOG_HEAP_DIVISOR = 32;
 
-  /** {@code isTemporary} if the step fits unless the unreported steps have used the memory. */
+  /**
+   * {@code isTemporary} if the step fits unless unreported steps or unconfirmed bytes take the
+   * memory.
+   */
   public record Refusal(String reason, boolean isTemporary) {}
 
-  private record Headroom(long byteCount, int nodeId, MemoryLimit limit) {}
+  /** {@code safeByteCount} is what every node has even if its unconfirmed bytes are live. */
+  private record Headroom(long byteCount, long safeByteCount, int nodeId, MemoryLimit limit) {
+    Headroom selectSmaller(Headroom other) {
+      Headroom smaller = byteCount <= other.byteCount ? this : other;
+      return new Headroom(
+          smaller.byteCount,
+          Math.min(safeByteCount, other.safeByteCount),
+          smaller.nodeId,
+          smaller.limit);
+    }
+  }
 
   // The node that has the least headroom, for each level and kind of limit.
   private final Map<MemoryLevel, Map<MemoryLimit.Kind, Headroom>> headrooms =
@@ -45,12 +58,13 @@ public final class MemoryAdmission {
     reports.forEachLimit(
         (nodeId, limit) -> {
           for (MemoryLevel level : MemoryLevel.values()) {
+            long byteCount = level.getHeadroomBytes(limit);
             headrooms
                 .computeIfAbsent(level, _ -> new EnumMap<>(MemoryLimit.Kind.class))
                 .merge(
                     limit.getKind(),
-                    new Headroom(level.getHeadroomBytes(limit), nodeId, limit),
-                    (first, second) -> first.byteCount() <= second.byteCount() ? first : second);
+                    new Headroom(byteCount, byteCount - limit.getUnconfirmedBytes(), nodeId, limit),
+                    Headroom::selectSmaller);
           }
         });
     long heapBytes = reports.findSmallestHeapBytes();
@@ -88,7 +102,7 @@ public final class MemoryAdmission {
       long unreportedBytes = nodeCount * MemoryLevel.selectBytes(unreportedSize, kind);
       if (headroom.byteCount() == 0 || byteCount > headroom.byteCount()) {
         return refuse(headroom, level, false);
-      } else if (byteCount > 0 && byteCount + unreportedBytes > headroom.byteCount()) {
+      } else if (byteCount > 0 && byteCount + unreportedBytes > headroom.safeByteCount()) {
         refusal = refuse(headroom, level, true);
       }
     }

@@ -31,12 +31,28 @@ class HeapAdmissionTest {
     assertThat(admission.getMaxLogBytes()).isEqualTo(32 << 20);
   }
 
+  @Test
+  void possibleGarbageOnlyDelaysStepsThatNeedTheHeap() {
+    reportHeap(250, 700, 1_000, 9);
+
+    assertThat(admission.tryReserve(MemorySize.ofRecord(65_536), MemoryLevel.GROWTH))
+        .extracting(MemoryAdmission.Refusal::isTemporary)
+        .isEqualTo(true);
+    assertThat(admission.tryReserve(MemorySize.ofRecord(100), MemoryLevel.NEW_DATA)).isNull();
+    assertThat(admission.hasShortage()).isFalse();
+  }
+
   private void reportHeap(long usedMib, long limitMib, int replicaCount) {
+    reportHeap(usedMib, 0, limitMib, replicaCount);
+  }
+
+  private void reportHeap(long usedMib, long unconfirmedMib, long limitMib, int replicaCount) {
     MemoryReport.Builder report = MemoryReport.newBuilder();
     report
         .addLimitsBuilder()
         .setKind(MemoryLimit.Kind.KIND_HEAP)
         .setUsedBytes(usedMib << 20)
+        .setUnconfirmedBytes(unconfirmedMib << 20)
         .setLimitBytes(limitMib << 20);
     MemoryReports reports = new MemoryReports();
     reports.recordReport(0, report.build(), true);

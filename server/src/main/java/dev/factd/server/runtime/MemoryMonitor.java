@@ -17,7 +17,7 @@ final class MemoryMonitor {
   /** Above this share of a limit, garbage might cause a refusal, or keep one from ending. */
   private static final double COLLECTION_UTILIZATION = 0.7;
 
-  private static final long COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long MIN_GARBAGE_BYTES = 4L << 20;
@@ -38,7 +38,10 @@ final class MemoryMonitor {
   // An operator's higher soft limit counts only as it is used.
   private final long softHeapLimitBytes =
       Math.min(readOption("SoftMaxHeapSize"), HeapTarget.getDefaultBytes());
-  private long collectionNanos = System.nanoTime();
+  private final LiveHeapEstimate liveHeap = new LiveHeapEstimate();
+  private volatile boolean isCollecting;
+  // When the last requested collection ended.
+  private volatile long collectionNanos = System.nanoTime();
   // The heap as of the last collection, and the part of it that was not in tables.
   private long collectedHeapBytes;
   private long otherHeapBytes;
@@ -69,18 +72,21 @@ final class MemoryMonitor {
       collectedHeapBytes = poolHeapBytes;
       otherHeapBytes = Math.max(0, poolHeapBytes - tableSize.heapBytes());
     }
-    long heapBytes = otherHeapBytes + tableSize.heapBytes();
+    long heapBytes = liveHeap.addSample(otherHeapBytes, System.nanoTime()) + tableSize.heapBytes();
+    long maxHeapBytes = otherHeapBytes + tableSize.heapBytes();
     long directBytes = directPool.getMemoryUsed();
     long offHeapLimitBytes =
         computeOffHeapLimitBytes(
             totalBytes - runtimeBytes, heapBytes, softHeapLimitBytes, heapLimitBytes);
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
     requestCollection(
-        Math.max((double) heapBytes / heapLimitBytes, (double) directBytes / lowerLimitBytes),
+        Math.max((double) maxHeapBytes / heapLimitBytes, (double) directBytes / lowerLimitBytes),
         directBytes - tableSize.offHeapBytes(),
         lowerLimitBytes);
     return List.of(
-        createLimit(MemoryLimit.Kind.KIND_HEAP, heapBytes, heapLimitBytes),
+        createLimit(MemoryLimit.Kind.KIND_HEAP, heapBytes, heapLimitBytes).toBuilder()
+            .setUnconfirmedBytes(maxHeapBytes - heapBytes)
+            .build(),
         createLimit(MemoryLimit.Kind.KIND_DIRECT, directBytes, directLimitBytes),
         createLimit(MemoryLimit.Kind.KIND_TOTAL, directBytes, offHeapLimitBytes));
   }
@@ -99,16 +105,22 @@ final class MemoryMonitor {
   private void requestCollection(
       double utilization, long otherDirectBytes, long offHeapLimitBytes) {
     minOtherDirectBytes = Math.min(minOtherDirectBytes, otherDirectBytes);
-    long elapsedNanos = System.nanoTime() - collectionNanos;
+    long elapsedNanos = isCollecting ? 0 : System.nanoTime() - collectionNanos;
     boolean hasOffHeapGarbage =
         otherDirectBytes - minOtherDirectBytes
             > Math.max(MIN_GARBAGE_BYTES, offHeapLimitBytes / 64);
     if ((hasOffHeapGarbage && elapsedNanos > MIN_COLLECTION_INTERVAL_NANOS)
         || (utilization > COLLECTION_UTILIZATION && elapsedNanos > COLLECTION_INTERVAL_NANOS)) {
-      collectionNanos = System.nanoTime();
+      isCollecting = true;
       minOtherDirectBytes = otherDirectBytes;
-      Thread.ofPlatform().daemon().name("request-gc").start(System::gc);
+      Thread.ofPlatform().daemon().name("request-gc").start(this::collectGarbage);
     }
+  }
+
+  private void collectGarbage() {
+    System.gc();
+    collectionNanos = System.nanoTime();
+    isCollecting = false;
   }
 
   private static MemoryLimit createLimit(MemoryLimit.Kind kind, long usedBytes, long limitBytes) {
