@@ -64,6 +64,9 @@ class Operations:
     def _publisher(self) -> Publisher:
         return self._client.create_publisher()
 
+    def delete_fact(self, key: str) -> None:
+        self._client.delete_fact(key)
+
     def delete(self, key: str) -> None:
         self._client.delete(key)
 

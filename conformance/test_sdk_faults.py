@@ -107,6 +107,27 @@ def test_define_waits_for_a_delete_of_its_fact(node: FakeNode, connect: Connect)
     assert sdk.call("define", "function", {"key": ""}) == []
 
 
+def test_define_cancels_an_abandoned_delete_of_its_fact(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("set_timeout", 1)
+
+    def abandon_delete() -> bool:
+        with pytest.raises(DriverError, match=r"^(UnknownOutcome|Retryable)"):
+            sdk.call("delete_fact", "key")
+        return bool(node.writes)
+
+    wait_until(abandon_delete)
+    assert_times_out(sdk, "define", "function", {"key": ""})
+    assert not node.defines
+    node.release_writes()
+    assert sdk.call("define", "function", {"key": ""}) == []
+    delete_ids = {write.id.SerializeToString() for write in node.writes if not write.conditions}
+    cancellations = [write for write in node.writes if write.conditions]
+    assert {write.conditions[0].version for write in cancellations} == {1}
+    assert delete_ids <= {write.id.SerializeToString() for write in cancellations}
+
+
 @pytest.mark.parametrize("last_code", [grpc.StatusCode.ABORTED, grpc.StatusCode.INVALID_ARGUMENT])
 def test_refusal_after_a_lost_response_is_an_unknown_outcome(
     node: FakeNode, connect: Connect, last_code: grpc.StatusCode

@@ -14,7 +14,11 @@ from factd._groups import WriteGroup, is_mergeable
 from factd._locks import Key, KeyLocks, LockSet, Mode
 from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
-from factd.v1.evidence_pb2 import Change, WriteId, WriteOutcome, WriteRequest, WriteResponse
+from factd.v1.evidence_pb2 import Change, Condition, WriteId, WriteOutcome, WriteRequest, WriteResponse
+
+_UNMATCHABLE_VERSION = 1
+# Past this count, the oldest key is dropped.
+_MAX_ABANDONED_KEY_COUNT = 100_000
 
 
 def find_rejection(response: WriteResponse) -> FactdError | None:
@@ -38,6 +42,8 @@ class Writer:
         self._first_base_revision = 0
         # The writes that are in flight, or that were abandoned and may still be applied.
         self._unresolved_count = 0
+        # The deletes and redefinitions of each fact whose outcome is unknown.
+        self._abandoned_ids_by_key: dict[str, list[WriteId]] = {}
         # The group that takes waiting writes.
         self._open_group: WriteGroup | None = None
 
@@ -96,6 +102,29 @@ class Writer:
                 raise create_unknown_outcome(error) from error
         self._resolve_write()
         return response
+
+    def cancel_abandoned_writes(self, keys: Iterable[str], deadline: float) -> None:
+        """Call it with the locks of the facts before a define, which has no WriteId that would order it.
+
+        The cluster gives an id one outcome, so a write with the same id and a false condition cancels a delayed one.
+        """
+        for key in keys:
+            while ids := self._abandoned_ids_by_key.get(key):
+                condition = Condition(key=key, version=_UNMATCHABLE_VERSION)
+                request = WriteRequest(id=ids[-1], conditions=[condition], changes=[Change(invalidate_fact=key)])
+                Call(self._cluster, "Write", WriteResponse, deadline).send_request(request)
+                with self._lock:
+                    ids.pop()
+                    if not ids:
+                        self._abandoned_ids_by_key.pop(key, None)
+
+    def _record_abandoned_write(self, request: WriteRequest) -> None:
+        with self._lock:
+            for change in request.changes:
+                if key := change.delete_fact or change.redefine_fact.key:
+                    self._abandoned_ids_by_key.setdefault(key, []).append(copy(request.id))
+                if len(self._abandoned_ids_by_key) > _MAX_ABANDONED_KEY_COUNT:
+                    del self._abandoned_ids_by_key[next(iter(self._abandoned_ids_by_key))]
 
     def _assign_id(self, request: WriteRequest) -> None:
         self._last_sequence += 1
@@ -166,6 +195,9 @@ class Writer:
             response = self._send_attempts(request, deadline)
         except (PermanentError, RetryableError):
             self._resolve_write()
+            raise
+        except BaseException:
+            self._record_abandoned_write(request)
             raise
         finally:
             self.locks.release_locks(locks)

@@ -241,6 +241,7 @@ class Client:
     def _define_batch(self, definitions: list[Definition]) -> DefineResponse:
         deadline = self._cluster.compute_deadline()
         with self._writer.lock_keys("fact", (definition.key for definition in definitions), deadline):
+            self._writer.cancel_abandoned_writes((definition.key for definition in definitions), deadline)
             revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
             request = DefineRequest(definitions=definitions, base_revision=revision)
             return Call(self._cluster, "Define", DefineResponse, deadline, is_change=True).send_request(request)

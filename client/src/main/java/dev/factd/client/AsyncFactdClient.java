@@ -69,10 +69,11 @@ public final class AsyncFactdClient {
     Pipeline.Context context =
         new Pipeline.Context(
             cluster, new RetryBudget(System.nanoTime()), locks, options.maxPendingCount());
-    WritePipeline writePipeline = new WritePipeline(context);
+    AbandonedWrites abandonedWrites = new AbandonedWrites();
+    WritePipeline writePipeline = new WritePipeline(context, abandonedWrites);
     lookups = new LookupPipeline(context);
     writes = new WriteBuffer(writePipeline, options.maxPendingCount());
-    unaryCalls = new UnaryCalls(context);
+    unaryCalls = new UnaryCalls(context, abandonedWrites);
     bulkCalls = new BulkCalls(lookups, unaryCalls, locks, options.maxPendingCount());
     isPinned = options.isPinned();
     timeoutNanos = options.timeout().toNanos();

@@ -3,10 +3,13 @@ package dev.factd.client;
 import com.google.protobuf.Message;
 import dev.factd.client.internal.Statuses;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.WriteRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -82,8 +85,10 @@ final class UnaryCalls {
 
   private final UnaryPipeline reads;
   private final UnaryPipeline changes;
+  private final AbandonedWrites abandonedWrites;
 
-  UnaryCalls(Pipeline.Context context) {
+  UnaryCalls(Pipeline.Context context, AbandonedWrites abandonedWrites) {
+    this.abandonedWrites = abandonedWrites;
     reads = new UnaryPipeline(context, READ_POLICY);
     changes = new UnaryPipeline(context, CHANGE_POLICY);
   }
@@ -157,6 +162,10 @@ final class UnaryCalls {
                 });
             return;
           }
+          if (request instanceof DefineRequest define
+              && cancelAbandonedWrites(define, call, attempt, callback)) {
+            return;
+          }
           sendRequest(
               attempt,
               baseMethod,
@@ -176,6 +185,42 @@ final class UnaryCalls {
     UnaryCall call = new UnaryCall(isSheddable, sender);
     call.locks = locks;
     return changes.submitCall(request, call, timeoutNanos);
+  }
+
+  /** Returns false if there are none. Otherwise it continues {@code attempt} afterwards. */
+  private boolean cancelAbandonedWrites(
+      DefineRequest define,
+      UnaryCall call,
+      Attempt<UnaryCall> attempt,
+      BiConsumer<@Nullable Object, Status> callback) {
+    List<WriteRequest> cancellations =
+        abandonedWrites.listCancellations(define.getDefinitionsList());
+    List<Status> statuses = new ArrayList<>();
+    for (WriteRequest cancellation : cancellations) {
+      sendRequest(
+          attempt,
+          FactdGrpc.getWriteMethod(),
+          cancellation,
+          (response, status) -> {
+            if (response != null) {
+              abandonedWrites.confirmCancellation(cancellation);
+            }
+            statuses.add(response != null ? Status.OK : status);
+            if (statuses.size() < cancellations.size() || call.isFinished()) {
+              return;
+            }
+            if (!attempt.node.isConnected()) {
+              statuses.add(Status.UNAVAILABLE.withDescription("the connection was lost"));
+            }
+            statuses.stream()
+                .filter(other -> !other.isOk())
+                .findFirst()
+                .ifPresentOrElse(
+                    failure -> callback.accept(null, failure),
+                    () -> call.sender.send(call, attempt, callback));
+          });
+    }
+    return !cancellations.isEmpty();
   }
 
   private static <Q, R> void sendRequest(

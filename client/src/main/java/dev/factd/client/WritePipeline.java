@@ -39,6 +39,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Map<NodeConnection, WriteStream> streams = new HashMap<>();
   private final KeyLocks locks;
+  private final AbandonedWrites abandonedWrites;
   private final WriteOverlaps overlaps = new WriteOverlaps();
 
   /** The group that takes waiting writes. The lock of this object guards it. */
@@ -51,9 +52,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
 
   private long leaderChangeNanos = System.nanoTime();
 
-  WritePipeline(Context context) {
+  WritePipeline(Context context, AbandonedWrites abandonedWrites) {
     super(context, new Policy(MAX_BATCH_SIZE, MAX_WINDOW_SIZE, SLOW_WRITE_TIME, true));
     locks = context.locks();
+    this.abandonedWrites = abandonedWrites;
   }
 
   /** It is synchronized so that locks and sequences have the same order. */
@@ -165,6 +167,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   @Override
   void releaseCall(PendingWrite write, boolean isOutcomeUnknown) {
     pendingBytes.addAndGet(-write.byteCount);
+    // A member of a group may have no id yet, and it changes no fact.
+    if (isOutcomeUnknown && write.group == null) {
+      abandonedWrites.addWrite(write.request);
+    }
     runOnIoThread(() -> unregisterWrite(write, isOutcomeUnknown));
   }
 

@@ -141,6 +141,7 @@ public final class JavaDriver {
               IntStream.range(0, call.path(1).asInt())
                   .boxed()
                   .collect(toMap(String::valueOf, _ -> ByteString.copyFrom(new byte[1_000_000]))));
+      case "delete_fact" -> client.deleteFact(name);
       case "delete" -> client.delete(name);
       case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
       case "deploy_version" -> client.deployFunctionVersion(name, call.path(2).asInt());
