@@ -9,7 +9,7 @@ error.
 
 **Fix.** Each shard stores the request id that created the subscription, and sends it on every stream before the first batch, even with no
 notice to send. The consumers stop if a shard's id changes. The id is per shard, because a partial subscribe or unsubscribe leaves different
-ones. An HTTP stream sends the highest id as its event id, and checks `Last-Event-ID`. Deriving the id when an old log entry replays was
+ones. An HTTP stream sends these ids as its event id, and checks `Last-Event-ID`. Deriving the id when an old log entry replays was
 rejected: a replica with a snapshot from before would disagree.
 
 **Cost.** Two new shard log operations, 8 bytes for each subscription in a snapshot, and a field in `ConsumeResponse`. Older subscriptions

@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -123,11 +122,11 @@ public final class NoticeConsumer implements AutoCloseable {
   }
 
   /**
-   * Returns the highest id of the subscription that a shard has reported so far. A subscription
-   * that is deleted and created again has a higher one.
+   * Returns the subscription's id in each shard that has reported one so far. A subscription that
+   * is deleted and created again has other ids.
    */
-  public OptionalLong getSubscriptionId() {
-    return subscriptionIdsByShard.values().stream().mapToLong(Long::longValue).max();
+  public Map<Integer, Long> getSubscriptionIds() {
+    return Map.copyOf(subscriptionIdsByShard);
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.factd.server.http;
 
 import java.io.IOException;
-import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * Writes server-sent events. The headers go out with the first write, so that an earlier failure
@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 final class EventStream {
   private final HttpExchange exchange;
   private boolean isStarted;
-  private long sentId = -1;
+  private String sentId = "";
 
   EventStream(HttpExchange exchange) {
     this.exchange = exchange;
@@ -20,10 +20,12 @@ final class EventStream {
     writeText("event: " + type + "\ndata: " + ProtoJson.format(data) + "\n\n");
   }
 
-  /** Sets the id that the client sends as Last-Event-ID when it reconnects. It never decreases. */
-  synchronized void sendId(OptionalLong id) throws IOException {
-    if (id.orElse(sentId) > sentId) {
-      sentId = id.getAsLong();
+  /** Sets the id that the client sends as Last-Event-ID when it reconnects. */
+  synchronized void sendId(Supplier<String> idSupplier) throws IOException {
+    // Reading it with the lock keeps an older id from following a newer one.
+    String id = idSupplier.get();
+    if (!id.equals(sentId)) {
+      sentId = id;
       writeText("id: " + sentId + "\n\n");
     }
   }

@@ -1,6 +1,5 @@
 package dev.factd.server.http;
 
-import com.google.common.primitives.Longs;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +31,12 @@ final class NoticeRoutes {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
   /**
-   * @param knownId the subscription's id on the client's earlier stream, or Long.MAX_VALUE
+   * @param ids the subscription's ids on this stream and the client's earlier ones
    * @param sentVersions the last version that was sent for each shard
    */
   private record OpenStream(
       String subscription,
-      long knownId,
+      SubscriptionIds ids,
       CompletableFuture<NoticeConsumer> consumer,
       Map<Integer, Long> sentVersions) {}
 
@@ -57,7 +55,8 @@ final class NoticeRoutes {
   }
 
   private void streamNotices(HttpCall call) throws IOException {
-    long knownId = parseLastEventId(call);
+    SubscriptionIds ids =
+        SubscriptionIds.parseEventId(call.getExchange().getRequestHeaders().get("Last-Event-ID"));
     if (!streamPermits.tryAcquire()) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_OVERLOADED,
@@ -65,8 +64,7 @@ final class NoticeRoutes {
     }
     EventStream events = new EventStream(call.getExchange());
     OpenStream stream =
-        new OpenStream(
-            call.getKey(), knownId, new CompletableFuture<>(), new ConcurrentHashMap<>());
+        new OpenStream(call.getKey(), ids, new CompletableFuture<>(), new ConcurrentHashMap<>());
     streams.put(call, stream);
     try (FactdClient client = FactdClient.connect(createClientOptions(call));
         NoticeConsumer consumer =
@@ -85,30 +83,15 @@ final class NoticeRoutes {
     }
   }
 
-  private static long parseLastEventId(HttpCall call) {
-    String header = call.getExchange().getRequestHeaders().get("Last-Event-ID");
-    Long id = header == null ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(header);
-    if (id == null) {
-      throw HttpException.createInvalidArgument(
-          "Last-Event-ID must be the id of an earlier stream");
-    }
-    return id;
-  }
-
-  /** The consumer lives only as long as the stream, so the client keeps the id between streams. */
-  private static OptionalLong checkSubscriptionId(OpenStream stream) {
-    OptionalLong id = stream.consumer().join().getSubscriptionId();
-    if (id.isPresent() && id.getAsLong() > stream.knownId()) {
-      throw new HttpException(
-          ErrorCode.ERROR_CODE_NOT_FOUND,
-          "the subscription was deleted and created again since Last-Event-ID, so notices are lost");
-    }
-    return id;
+  /** The consumer lives only as long as the stream, so the client keeps the ids between streams. */
+  private static void checkSubscriptionIds(OpenStream stream) {
+    stream.ids().addIds(stream.consumer().join().getSubscriptionIds());
   }
 
   private static void sendBatch(OpenStream stream, NoticeBatch batch, EventStream events)
       throws IOException {
-    events.sendId(checkSubscriptionId(stream));
+    checkSubscriptionIds(stream);
+    events.sendId(stream.ids()::formatEventId);
     stream.sentVersions().merge(batch.getShard(), batch.getLastVersion(), Math::max);
     events.sendEvent("notices", batch);
   }
@@ -123,9 +106,9 @@ final class NoticeRoutes {
         .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .join()) {
       call.getGrant().checkNotRevoked();
-      OptionalLong id = checkSubscriptionId(stream);
+      checkSubscriptionIds(stream);
       events.sendHeartbeat();
-      events.sendId(id);
+      events.sendId(stream.ids()::formatEventId);
     }
   }
 
