@@ -13,3 +13,6 @@ longer counts as connected. The commands that read a topology use the same path.
 
 **Tests.** `ResponseOriginTest.topologyAndStatusOfAnotherClusterAreRefused`, and `test_topology_of_another_cluster_is_not_used` in
 `conformance/test_sdk_faults.py`.
+
+`ResponseOriginTest.topologyAndStatusOfAnotherClusterAreRefused` failed now and then on a loaded machine. The SDK closed the foreign node's channel while
+the status call was in flight, and that call reported only gRPC's shutdown. It now reports why the channel was closed.

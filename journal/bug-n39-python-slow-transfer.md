@@ -12,3 +12,7 @@ gets 6 s, which doubles at each expiry up to 48 s. The first stalled attempt of 
 **Cost.** After 6 s, a second attempt shares the link with the first.
 
 **Tests.** `test_slow_transfer_is_not_abandoned` in `conformance/test_sdk_faults.py`.
+
+**A second cause.** A later run of the tester's script failed again for the upload. The SDK cancelled a probe whose headers were still queued
+behind the transfer. gRPC then sent RST_STREAM for a stream that the node had never seen, and the node closed the connection. A probe is no longer
+cancelled (`test_python_probe.py`). A user's call that times out behind such a transfer can still cause that, and the transfer is then retried.

@@ -80,7 +80,11 @@ class Cluster:
             probe.read_response()
 
     def start_probe(self, route: str | Connection, node_id: int | None) -> "Attempt[Topology]":
-        return self.start_call(route, "GetTopology", GetTopologyRequest(), Topology, None, node_id)
+        probe = self.start_call(route, "GetTopology", GetTopologyRequest(), Topology, None, node_id)
+        # gRPC resets a cancelled call even if its headers still wait behind a large transfer. A node takes that
+        # for a protocol error, and closes the connection.
+        probe.is_cancellable = False
+        return probe
 
     def get_preferred_address(self) -> str:
         return self._addresses[0]
@@ -244,6 +248,7 @@ class Attempt(Generic[Response]):
         self, cluster: Cluster, connection: Connection, future: grpc.Future, response_type: type[Response]
     ) -> None:
         self.connection = connection
+        self.is_cancellable = True
         self._cluster = cluster
         self._future = future
         self._response_type = response_type
@@ -271,6 +276,10 @@ class Attempt(Generic[Response]):
         return response
 
     def close(self) -> None:
-        """Cancel the call unless it has ended. Call it once."""
-        self._future.cancel()
+        """Cancel the call, or else leave it to end with its response or its connection. Call it once."""
+        if self.is_cancellable:
+            self._future.cancel()
+        else:
+            # The callback keeps the call from being collected, which would cancel it.
+            self._future.add_done_callback(lambda _: None)
         self.connection.release_reference()

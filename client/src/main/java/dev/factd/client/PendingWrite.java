@@ -28,6 +28,9 @@ final class PendingWrite extends Call<WriteResponse> {
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
 
+  /** The attempts on open streams that have no response yet. */
+  int inFlightCount;
+
   /** The group whose merged write has this write's changes. Set before the call is queued. */
   @Nullable WriteGroup group;
 

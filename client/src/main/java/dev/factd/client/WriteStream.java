@@ -45,6 +45,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       if (write.recordChangeSent()) {
         sequences.add(write.sequence);
         writesBySequence.put(write.sequence, new SentWrite(attempt, index, write));
+        write.inFlightCount++;
         message.addRequests(write.request);
         byteCount += write.byteCount;
       }
@@ -75,6 +76,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
       // A response does not name its attempt. Only a failure of the newest one causes a retry.
       SentWrite sent = candidates.remove(candidates.size() - 1);
+      sent.write().inFlightCount--;
       if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
@@ -94,7 +96,10 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
     // A node checks credentials before it reads the stream's first message.
     boolean isStreamRejected =
         !hasResponded && error.getCode() == ErrorCode.ERROR_CODE_ACCESS_DENIED;
-    for (SentWrite sent : List.copyOf(writesBySequence.values())) {
+    List<SentWrite> unanswered = List.copyOf(writesBySequence.values());
+    writesBySequence.clear();
+    for (SentWrite sent : unanswered) {
+      sent.write().inFlightCount--;
       if (isStreamRejected) {
         sent.write().recordChangeRefused();
       }
@@ -105,7 +110,12 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   private void removeUnansweredWrites(Attempt<PendingWrite> attempt, List<Long> sequences) {
     if (!attempt.isAnswered()) {
       for (Long sequence : sequences) {
-        writesBySequence.get(sequence).removeIf(sent -> sent.attempt().equals(attempt));
+        for (SentWrite sent : List.copyOf(writesBySequence.get(sequence))) {
+          if (sent.attempt().equals(attempt)) {
+            writesBySequence.remove(sequence, sent);
+            sent.write().inFlightCount--;
+          }
+        }
       }
     }
   }
@@ -119,7 +129,11 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       write.recordChangeRefused();
     }
     if (response.hasError()) {
-      return refusals.getException(detail.getCode(), detail.getMessage());
+      FactdException error = refusals.getException(detail.getCode(), detail.getMessage());
+      // Failing now would make the outcome unknown, although the hedge is probably refused too.
+      return error instanceof PermanentException && write.inFlightCount > 0
+          ? refusals.getException(ErrorCode.ERROR_CODE_UNAVAILABLE, detail.getMessage())
+          : error;
     }
     return switch (response.getOutcome()) {
       case WRITE_OUTCOME_HISTORY_EXPIRED -> {

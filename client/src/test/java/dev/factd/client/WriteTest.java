@@ -83,6 +83,27 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void writeWhoseAttemptsAreAllRefusedHasAKnownOutcome() throws Exception {
+    var refusal = createError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION);
+    var first = new CompletableFuture<FakeEndpoint.Exchange<WriteRequests, WriteResponses>>();
+    CountDownLatch laterRefusals = new CountDownLatch(2);
+    cluster.writes.setHandler(
+        exchange -> {
+          if (!first.complete(exchange)) {
+            respond(exchange, refusal.clone());
+            laterRefusals.countDown();
+          }
+        });
+    var future = connectClient().async().put("key", VALUE);
+    cluster.leaderId = (first.get().nodeId() + 1) % 3;
+    assertThat(laterRefusals.await(30, TimeUnit.SECONDS)).isTrue();
+
+    respond(first.get(), refusal.clone());
+
+    assertThatThrownBy(future::join).hasCauseInstanceOf(PermanentException.class);
+  }
+
+  @Test
   void lastingOverloadDoesNotShedAWriteThatMayBeApplied() throws Exception {
     Set<String> attemptedKeys = ConcurrentHashMap.newKeySet();
     cluster.writes.setHandler(

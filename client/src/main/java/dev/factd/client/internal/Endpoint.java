@@ -164,8 +164,26 @@ final class Endpoint {
     } else {
       CallOptions options =
           createCallOptions(() -> {}).withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
-      startCall(getChannelTo(targetId), method, options, request, callback);
+      ManagedChannel callChannel = channel;
+      startCall(
+          getChannelTo(targetId),
+          method,
+          options,
+          request,
+          (response, status) -> callback.accept(response, explainShutdown(callChannel, status)));
     }
+  }
+
+  /**
+   * gRPC reports only that a channel was shut down. Its code stays, since the outcome depends on
+   * it.
+   */
+  private Status explainShutdown(ManagedChannel callChannel, Status status) {
+    return status.getCode() == Status.Code.UNAVAILABLE
+            && callChannel.isShutdown()
+            && failure != null
+        ? status.withDescription(failure.getDescription())
+        : status;
   }
 
   /**
