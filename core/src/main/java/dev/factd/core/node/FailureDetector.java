@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  */
 final class FailureDetector {
   static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(7);
+  private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** One run of a node's process. */
   private static final class Run {
@@ -95,10 +96,21 @@ final class FailureDetector {
         Layouts.listNodeIds(layout).stream()
             .filter(id -> getHealth(id).isSilent())
             .collect(Collectors.toSet());
+    Set<Integer> unresponsiveIds =
+        Layouts.listNodeIds(layout).stream()
+            .filter(id -> silentIds.contains(id) || !isResponsive(id))
+            .collect(Collectors.toSet());
     return new DemotionPolicy(
         layout.getReplicaCount(),
         silentIds,
+        unresponsiveIds,
         Sets.difference(servingNodeIds, silentIds).immutableCopy());
+  }
+
+  /** Returns whether the node has recently sent a heartbeat while its disk was not stalled. */
+  boolean isResponsive(int nodeId) {
+    long nowNanos = loop.getNanoTime();
+    return nowNanos - silenceStartNanos.getOrDefault(nodeId, nowNanos) <= UNRESPONSIVE_NANOS;
   }
 
   NodeHealth getHealth(int nodeId) {

@@ -150,7 +150,12 @@ final class Member implements ShardHost, RootListener {
   }
 
   boolean isServing() {
-    return hasJoined() && root.isCaughtUp() && getBarrier().isHealthy() && !health.isDiskStalled();
+    // If the disks of all voters are stalled, no other node would serve reads in place of this one.
+    return hasJoined()
+        && root.isCaughtUp()
+        && getBarrier().isHealthy()
+        && !(health.isDiskStalled()
+            && layout.getVotersList().stream().anyMatch(failureDetector::isResponsive));
   }
 
   /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */

@@ -13,10 +13,14 @@ import java.util.Set;
  * the group's log, which the old and the new voters both commit.
  *
  * @param silentNodeIds the nodes that have sent no heartbeat for several seconds
+ * @param unresponsiveNodeIds the nodes that may be unable to store an entry, silent ones included
  * @param servingNodeIds the nodes that have joined the cluster and pass barriers
  */
 public record DemotionPolicy(
-    int replicaCount, Set<Integer> silentNodeIds, Set<Integer> servingNodeIds) {
+    int replicaCount,
+    Set<Integer> silentNodeIds,
+    Set<Integer> unresponsiveNodeIds,
+    Set<Integer> servingNodeIds) {
   /**
    * Returns {@code desired} with its absent voters as learners. No demotion makes a quorum smaller
    * than a majority of {@code replicaCount}.
@@ -26,6 +30,10 @@ public record DemotionPolicy(
   public Members applyDemotions(
       Members desired, List<Integer> currentVoters, List<Integer> demotableIds) {
     int minimumQuorum = Math.min(getQuorum(replicaCount), getQuorum(currentVoters.size()));
+    // An appended demotion cannot be withdrawn, and the demoted node's return does not commit it.
+    boolean hasResponsiveQuorum =
+        currentVoters.stream().filter(id -> !unresponsiveNodeIds.contains(id)).count()
+            >= getQuorum(currentVoters.size());
     // Nodes that are already demoted come first, so that they are not swapped for another.
     List<Integer> absentIds =
         desired.voters().stream()
@@ -33,7 +41,7 @@ public record DemotionPolicy(
             .filter(
                 id ->
                     currentVoters.contains(id)
-                        ? silentNodeIds.contains(id)
+                        ? hasResponsiveQuorum && silentNodeIds.contains(id)
                         : !servingNodeIds.contains(id))
             .sorted(Comparator.comparing(currentVoters::contains))
             .toList();

@@ -33,7 +33,10 @@ class DemotionPolicyTest {
       String expected) {
     DemotionPolicy policy =
         new DemotionPolicy(
-            replicaCount, Set.copyOf(parseIds(silent)), Set.copyOf(parseIds(serving)));
+            replicaCount,
+            Set.copyOf(parseIds(silent)),
+            Set.copyOf(parseIds(silent)),
+            Set.copyOf(parseIds(serving)));
 
     Members members =
         policy.applyDemotions(

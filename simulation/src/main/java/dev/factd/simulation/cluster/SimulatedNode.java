@@ -95,6 +95,10 @@ public final class SimulatedNode implements Environment, NodeProbe {
     diskStallNanos = OptionalLong.of(nodeLoop.getNanoTime());
   }
 
+  public void endDiskStall() {
+    diskStallNanos = OptionalLong.empty();
+  }
+
   @Override
   public long getDiskWaitNanos() {
     return nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime);

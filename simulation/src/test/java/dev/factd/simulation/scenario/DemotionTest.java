@@ -123,6 +123,37 @@ class DemotionTest {
     }
   }
 
+  /** A demotion of node 1 would need node 2 for every later commit. */
+  @SeededTest
+  void writesResumeAfterADiskStallDuringWhichAnotherNodeFailed(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.getNode(1).reportDiskStall();
+      context.runFor(1_000);
+      context.cluster.crashNode(2);
+      context.runFor(9_000);
+      context.cluster.getNode(1).endDiskStall();
+      context.runFor(3_000);
+
+      long version = putRate(context);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+      assertVoters(context, 0, 1);
+    }
+  }
+
+  @SeededTest
+  void nodesStayReadyWhileAllDisksAreStalled(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<Integer> nodeIds = List.of(0, 1, 2);
+      nodeIds.forEach(context::waitUntilReady);
+      nodeIds.forEach(nodeId -> context.cluster.getNode(nodeId).reportDiskStall());
+      context.runFor(10_000);
+
+      assertThat(nodeIds).allMatch(nodeId -> getStatus(context, nodeId).getIsReady());
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
   @SeededTest
   void nodeThatKeepsFailingToStartIsDemoted(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
@@ -165,6 +196,23 @@ class DemotionTest {
       context.cluster.crashNode(1);
 
       startAndWaitUntilReady(context, 0, 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("restarted voters and a demoted node with an empty disk wait for each other")
+  void bothVotersRestartBesideADemotedNodeWithAnEmptyDisk() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.crashNode(2);
+      context.runFor(10_000);
+      context.cluster.crashNode(0);
+      context.cluster.crashNode(1);
+      context.cluster.getConsensus().replaceDisk(2, new Disk());
+      List.of(0, 1, 2).forEach(context.cluster::startNode);
+      context.runFor(15_000);
+
+      assertThat(getStatus(context, 0).getRoot().getRecoveryDetail())
+          .doesNotContain("waiting for the demoted nodes [2]");
     }
   }
 
