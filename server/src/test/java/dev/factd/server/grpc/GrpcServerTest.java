@@ -58,6 +58,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -345,7 +346,11 @@ final class GrpcServerTest {
       sentBytes += largeRequest.getSerializedSize();
     }
 
-    assertThat(firstStatus.get(30, TimeUnit.SECONDS).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    // grpc-java reports UNKNOWN if a write is the first to find the connection closed.
+    assertThat(firstStatus.get(30, TimeUnit.SECONDS))
+        .satisfiesAnyOf(
+            status -> assertThat(status.getCode()).isEqualTo(Status.Code.UNAVAILABLE),
+            status -> assertThat(status.getCause()).isInstanceOf(ClosedChannelException.class));
   }
 
   @Test
