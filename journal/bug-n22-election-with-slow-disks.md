@@ -14,3 +14,6 @@
 **Cost.** A failover that splits its votes three times in a row takes a second longer.
 
 **Test.** `SlowPeerTest.electionEndsAlthoughEachVoteTakesLongerThanTheElectionTimeout`.
+
+**Open.** A second tester (a model) found that syncs of 2 s and 3 s elect a leader, but with 5 s a shard had none after 180 s: each winner stepped down.
+The probable cause, not confirmed, is that the leader's own check of its quorum keeps its timeout of 1 s.
