@@ -12,7 +12,7 @@ writes of several keys was rejected, because the holds of a feed of `putAll` cal
 attempts, an entry of format 3 refuses a partly overtaken write with `HISTORY_EXPIRED`, which every client already reads as "this attempt
 was not applied".
 
-**Cost.** Writes whose key sets only partly overlap wait for each other, and [are merged](bug-review-sdk-4-writes-not-coalesced.md). With the Java SDK of 0.4.0, such an overtaken write
+**Cost.** Writes whose key sets only partly overlap take a round trip and a hold each. With the Java SDK of 0.4.0, such an overtaken write
 fails with `RetryableException`.
 
 **Tests.** `ChangeOrderTest.atomicWriteOverlapsOnlyWritesOfTheSameKeys`, `RootStateTest.partlyOvertakenWriteIsRefusedWholeSinceFormatThree`,

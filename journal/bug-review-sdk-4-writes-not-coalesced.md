@@ -1,18 +1,16 @@
 # A feed of atomic writes with different key sets timed out
 
-**Found by** an independent tester (a model), on real processes. It was a regression, and was never released.
+**Found by** an independent tester (a model), on real processes. It is a regression from [the fix of partial atomic writes](bug-clients-4-partial-atomic-write.md), and is open.
 
 **Symptom.** With no fault, 1,347 of 1,500 `putAll` calls at 50 a second timed out. They shared one key, and alternated a second.
 
 **Cause.** Writes whose key sets differ waited for each other, to stay atomic. Each then took its own hold, so the queue grew.
 
-**Fix.** Both SDKs merge the unconditional evidence writes that must wait into one atomic write, with the last change of each key
-(`WriteGroup`, `_groups.py`). A group closes when its first member has its locks, when it is full, or before another kind of write of its
-keys. A member that a later one has overwritten is sent afterwards with its lower sequence. The cluster drops it, and assigns a revision
-that no condition matches. Letting the writes overlap again was rejected: a node reorders them, and a dropped one would have to fail.
+**An attempt that failed.** Commit 7d303f8c merged the waiting writes into one atomic write, which ended the timeouts. An overwritten member was sent
+again afterwards, only to get a revision that matches no condition. Its other keys had taken effect in the merged write, so it reported a later revision
+than theirs, and `factd verify` found over 13,000 violations in each of two runs. The commit was reverted. The fix that caused the regression stays,
+because a write that applies in part is worse than a timeout.
 
-**Cost.** An overwritten member takes up to one more round trip and hold. In Java, members share a refusal, such as a hash collision.
-Writes with conditions or changes of facts are not merged.
+**Next.** The cluster could assign the overwritten members their revision, if a request carried the group as a list of writes.
 
-**Tests.** `ChangeOrderTest.waitingWritesWithDifferentKeysAreMerged` and `writesAreNotMergedAcrossACompareAndSet`, and
-`conformance/test_python_writes.py`.
+**Test.** `ChangeOrderTest.waitingWritesWithDifferentKeysShareAHold` is expected to fail.

@@ -33,7 +33,6 @@ class LockSet:
     # which is atomic only if both replace the same keys. So writes share a lock only if this is equal.
     write_group: int = 0
     has_later_write: bool = False
-    is_released: bool = False
 
 
 class KeyLocks:
@@ -63,10 +62,8 @@ class KeyLocks:
             return self._has_no_conflict(locks, with_later=False)
 
     def wait_for_locks(self, locks: LockSet, deadline: float) -> None:
-        """Return when `locks` are acquired, or another thread has released them."""
         with self._condition:
-            timeout_s = deadline - time.monotonic()
-            if not self._condition.wait_for(lambda: locks.is_released or self.is_acquired(locks), timeout_s):
+            if not self._condition.wait_for(lambda: self.is_acquired(locks), deadline - time.monotonic()):
                 raise create_unavailable(
                     "timed out; the call waited for an earlier change of this client to the same key"
                 )
@@ -74,7 +71,6 @@ class KeyLocks:
     def release_locks(self, locks: LockSet) -> None:
         """Release the locks, or withdraw their requests. Call it once."""
         with self._condition:
-            locks.is_released = True
             for key in locks.modes:
                 self._queues[key].remove(locks)
                 if not self._queues[key]:

@@ -2,15 +2,12 @@
 
 import secrets
 import threading
-import time
 from collections.abc import Iterable, Iterator
-from concurrent.futures import wait
 from contextlib import contextmanager
 from copy import copy
 
 from factd._calls import Call, discover_nodes
 from factd._cluster import Cluster
-from factd._groups import WriteGroup, is_mergeable
 from factd._locks import Key, KeyLocks, LockSet, Mode
 from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
@@ -44,16 +41,21 @@ class Writer:
         self._unresolved_count = 0
         # The deletes and redefinitions of each fact whose outcome is unknown.
         self._abandoned_ids_by_key: dict[str, list[WriteId]] = {}
-        # The group that takes waiting writes.
-        self._open_group: WriteGroup | None = None
 
     def register_write(self, request: WriteRequest, reusable_locks: LockSet | None = None) -> LockSet:
         """Set the id of `request`, and request its locks, so that sequences and locks have the same order."""
         locks = _create_locks(request)
         with self._lock:
-            if self._open_group and self._open_group.has_common_key(locks):
-                self._close_group(self._open_group)
-            self._assign_id(request)
+            self._last_sequence += 1
+            self._unresolved_count += 1
+            request.id.CopyFrom(
+                WriteId(
+                    client_id=self._client_id,
+                    sequence=self._last_sequence,
+                    base_revision=self.get_base_revision(),
+                    overlaps_earlier_write=self._unresolved_count > 1,
+                )
+            )
             return self.locks.request_locks(locks, reusable_locks)
 
     @contextmanager
@@ -80,26 +82,18 @@ class Writer:
 
     def send_write(self, request: WriteRequest) -> WriteResponse:
         deadline = self._cluster.compute_deadline()
-        if not is_mergeable(request):
-            return self._send_registered_write(request, self.register_write(request), deadline)
-        registration = self._register_mergeable_write(request)
-        if isinstance(registration, LockSet):
-            return self._send_registered_write(request, registration, deadline)
+        locks = self.register_write(request)
         try:
-            response = self._wait_for_group(registration, request, deadline)
+            self.locks.wait_for_locks(locks, deadline)
+            response = self._send_attempts(request, deadline)
         except (PermanentError, RetryableError):
             self._resolve_write()
-            if time.monotonic() >= deadline:
-                raise
-            # Another member's change or deadline may have caused the error.
-            return self._send_registered_write(request, self.register_write(request), deadline)
-        if registration.is_overwritten(request):
-            # Only the cluster can assign a revision that matches no condition. It applies no change of this write,
-            # because the merged write has all its keys and a higher sequence.
-            try:
-                response = self._send_attempts(request, deadline)
-            except (PermanentError, RetryableError) as error:
-                raise create_unknown_outcome(error) from error
+            raise
+        except BaseException:
+            self._record_abandoned_write(request)
+            raise
+        finally:
+            self.locks.release_locks(locks)
         self._resolve_write()
         return response
 
@@ -125,84 +119,6 @@ class Writer:
                     self._abandoned_ids_by_key.setdefault(key, []).append(copy(request.id))
                 if len(self._abandoned_ids_by_key) > _MAX_ABANDONED_KEY_COUNT:
                     del self._abandoned_ids_by_key[next(iter(self._abandoned_ids_by_key))]
-
-    def _assign_id(self, request: WriteRequest) -> None:
-        self._last_sequence += 1
-        self._unresolved_count += 1
-        request.id.CopyFrom(
-            WriteId(
-                client_id=self._client_id,
-                sequence=self._last_sequence,
-                base_revision=self.get_base_revision(),
-                overlaps_earlier_write=self._unresolved_count > 1,
-            )
-        )
-
-    def _register_mergeable_write(self, request: WriteRequest) -> LockSet | WriteGroup:
-        """Return the locks of `request` if it need not wait, and otherwise the group that it has joined."""
-        locks = _create_locks(request)
-        with self._lock:
-            if self._open_group and not self._open_group.has_capacity(request):
-                self._close_group(self._open_group)
-            self._assign_id(request)
-            group = self._open_group
-            if group is None or not group.has_common_key(locks):
-                if self.locks.is_acquired(self.locks.request_locks(locks)):
-                    return locks
-                if group is None:
-                    group = self._open_group = WriteGroup(request, locks)
-                else:
-                    self.locks.release_locks(locks)
-            group.add_request(request)
-            return group
-
-    def _close_group(self, group: WriteGroup) -> tuple[WriteRequest, LockSet]:
-        """Register the merged write, unless that has been done. The caller has `_lock`."""
-        if group.merged_write is None:
-            self._open_group = None
-            self.locks.release_locks(group.first_locks)
-            request = group.merge_requests()
-            self._assign_id(request)
-            group.merged_write = request, self.locks.request_locks(_create_locks(request))
-        return group.merged_write
-
-    def _wait_for_group(self, group: WriteGroup, request: WriteRequest, deadline: float) -> WriteResponse:
-        if request is group.first_request:
-            try:
-                group.response.set_result(self._send_group(group, deadline))
-            except FactdError as error:
-                group.response.set_exception(error)
-        if not wait([group.response], deadline - time.monotonic()).done:
-            raise create_unknown_outcome("timed out; the write was merged with other writes of this client")
-        # Each caller gets its own message.
-        return copy(group.response.result())
-
-    def _send_group(self, group: WriteGroup, deadline: float) -> WriteResponse:
-        try:
-            self.locks.wait_for_locks(group.first_locks, deadline)
-        except BaseException:
-            with self._lock:
-                self.locks.release_locks(self._close_group(group)[1])
-            self._resolve_write()
-            raise
-        with self._lock:
-            request, locks = self._close_group(group)
-        return self._send_registered_write(request, locks, deadline)
-
-    def _send_registered_write(self, request: WriteRequest, locks: LockSet, deadline: float) -> WriteResponse:
-        try:
-            self.locks.wait_for_locks(locks, deadline)
-            response = self._send_attempts(request, deadline)
-        except (PermanentError, RetryableError):
-            self._resolve_write()
-            raise
-        except BaseException:
-            self._record_abandoned_write(request)
-            raise
-        finally:
-            self.locks.release_locks(locks)
-        self._resolve_write()
-        return response
 
     def _resolve_write(self) -> None:
         with self._lock:

@@ -15,9 +15,6 @@ abstract class Call<R> extends CompletableFuture<R> {
   /** False if the SDK already limits the rate of such calls, as for the chunks of a bulk call. */
   final boolean isSheddable;
 
-  /** The call does the work of calls that are already admitted, so no limit refuses it. */
-  boolean isInternal;
-
   /** The index in its {@link Batch}. */
   int batchIndex;
 

@@ -164,7 +164,7 @@ final class PendingCalls<R, C extends Call<R>> {
           ErrorCode.ERROR_CODE_OVERLOADED,
           "this client has been making calls faster than the cluster answers them for over 1 s");
     }
-    if (!call.isInternal && admittedCount - knownFinishedCount >= maxPendingCount) {
+    if (admittedCount - knownFinishedCount >= maxPendingCount) {
       knownFinishedCount = finishedCount.get();
       if (admittedCount - knownFinishedCount >= maxPendingCount) {
         overload.recordFullQueue(nowNanos);

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
@@ -30,9 +29,6 @@ final class PendingWrite extends Call<WriteResponse> {
 
   /** The attempts on open streams that have no response yet. */
   int inFlightCount;
-
-  /** The group whose merged write has this write's changes. Set before the call is queued. */
-  @Nullable WriteGroup group;
 
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {

@@ -41,7 +41,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   /** Bounds the time of a tick. */
   private static final int MAX_HEDGES_PER_TICK = 256;
 
-  final FactdException deferral =
+  private final FactdException deferral =
       new RetryableException(
           ErrorCode.ERROR_CODE_UNAVAILABLE,
           "the call waited for an earlier change of this client to the same key");
@@ -234,7 +234,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   }
 
   /** Returns the calls that have their locks. Each of the others is sent when it gets them. */
-  List<C> deferCalls(Batch<C> batch, List<C> calls) {
+  private List<C> deferCalls(Batch<C> batch, List<C> calls) {
     List<C> readyCalls = new ArrayList<>(calls.size());
     for (C call : calls) {
       if (call.locks == null || call.locks.acquisition.isDone()) {

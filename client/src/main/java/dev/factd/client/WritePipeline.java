@@ -11,7 +11,6 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +41,6 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private final AbandonedWrites abandonedWrites;
   private final WriteOverlaps overlaps = new WriteOverlaps();
 
-  /** The group that takes waiting writes. The lock of this object guards it. */
-  private @Nullable WriteGroup openGroup;
-
   private long nextSequence = 1;
 
   /** The last known root leader; -1 before the first. */
@@ -58,35 +54,23 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
     this.abandonedWrites = abandonedWrites;
   }
 
-  /** It is synchronized so that locks and sequences have the same order. */
-  synchronized CompletableFuture<WriteResponse> submitWrite(PendingWrite write, long timeoutNanos) {
+  /** One thread at a time may call it, so that locks and sequences have the same order. */
+  CompletableFuture<WriteResponse> submitWrite(PendingWrite write, long timeoutNanos) {
     FactdException error = validateWrite(write);
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
-    if (openGroup != null && openGroup.hasCommonKey(write)) {
-      if (WriteGroup.isMergeable(write) && openGroup.hasCapacity(write)) {
-        return joinGroup(openGroup, write, timeoutNanos);
-      }
-      submitGroup(openGroup);
-    }
-    KeyLocks.LockSet writeLocks = locks.requestLocks(write.getLockModes());
-    if (writeLocks.acquisition.isDone() || !WriteGroup.isMergeable(write)) {
-      write.locks = writeLocks;
-      queueWrite(write, timeoutNanos);
+    write.locks = locks.requestLocks(write.getLockModes());
+    if (pendingBytes.addAndGet(write.byteCount) > MAX_PENDING_BYTES) {
+      write.releaseLocks();
+      write.completeExceptionally(
+          new RetryableException(
+              ErrorCode.ERROR_CODE_OVERLOADED,
+              "unfinished writes exceed " + MAX_PENDING_BYTES + " bytes"));
+    } else if (pendingCalls.addCall(write, WriteRequest.class, timeoutNanos)) {
       return write;
     }
-    if (openGroup != null) {
-      if (openGroup.hasCapacity(write)) {
-        writeLocks.release();
-        return joinGroup(openGroup, write, timeoutNanos);
-      }
-      submitGroup(openGroup);
-    }
-    WriteGroup group = new WriteGroup(writeLocks);
-    openGroup = group;
-    var unusedWrite = joinGroup(group, write, timeoutNanos);
-    var unused = writeLocks.acquisition.thenRunAsync(() -> submitGroup(group), cluster::execute);
+    pendingBytes.addAndGet(-write.byteCount);
     return write;
   }
 
@@ -123,24 +107,6 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   }
 
   @Override
-  List<PendingWrite> deferCalls(Batch<PendingWrite> batch, List<PendingWrite> writes) {
-    List<PendingWrite> otherWrites = new ArrayList<>(writes.size());
-    for (PendingWrite write : writes) {
-      WriteGroup group = write.group;
-      if (group == null) {
-        otherWrites.add(write);
-      } else {
-        write.lastError = deferral;
-        var unused =
-            group.response.whenCompleteAsync(
-                (response, error) -> finishMember(batch, write, group, response, error),
-                cluster::execute);
-      }
-    }
-    return super.deferCalls(batch, otherWrites);
-  }
-
-  @Override
   Function<PendingWrite, NodeConnection> createRouter(List<NodeConnection> rankedNodes) {
     NodeConnection leader = cluster.findNode(leaderId);
     return leader != null && rankedNodes.contains(leader)
@@ -167,72 +133,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   @Override
   void releaseCall(PendingWrite write, boolean isOutcomeUnknown) {
     pendingBytes.addAndGet(-write.byteCount);
-    // A member of a group may have no id yet, and it changes no fact.
-    if (isOutcomeUnknown && write.group == null) {
+    if (isOutcomeUnknown) {
       abandonedWrites.addWrite(write.request);
     }
     runOnIoThread(() -> unregisterWrite(write, isOutcomeUnknown));
-  }
-
-  /** Returns false if {@code write} was refused. */
-  private boolean queueWrite(PendingWrite write, long timeoutNanos) {
-    if (pendingBytes.addAndGet(write.byteCount) > MAX_PENDING_BYTES && !write.isInternal) {
-      write.releaseLocks();
-      write.completeExceptionally(
-          new RetryableException(
-              ErrorCode.ERROR_CODE_OVERLOADED,
-              "unfinished writes exceed " + MAX_PENDING_BYTES + " bytes"));
-    } else if (pendingCalls.addCall(write, WriteRequest.class, timeoutNanos)) {
-      return true;
-    }
-    pendingBytes.addAndGet(-write.byteCount);
-    return false;
-  }
-
-  private PendingWrite joinGroup(WriteGroup group, PendingWrite write, long timeoutNanos) {
-    List<Change> changes = write.request.getChangesList();
-    write.group = group;
-    if (queueWrite(write, timeoutNanos)) {
-      group.addWrite(write, changes, System.nanoTime() + timeoutNanos);
-    }
-    return write;
-  }
-
-  /** Submits the merged write of {@code group}, unless that has been done. */
-  private synchronized void submitGroup(WriteGroup group) {
-    if (!group.equals(openGroup)) {
-      return;
-    }
-    openGroup = null;
-    group.firstLocks.release();
-    PendingWrite merged = group.mergeWrites(System.nanoTime());
-    if (merged != null) {
-      merged.isInternal = true;
-      merged.locks = locks.requestLocks(merged.getLockModes());
-      queueWrite(merged, group.getTimeoutNanos());
-      WriteBuffer.propagateResult(merged, group.response);
-    }
-  }
-
-  private void finishMember(
-      Batch<PendingWrite> batch,
-      PendingWrite write,
-      WriteGroup group,
-      WriteResponse response,
-      @Nullable Throwable error) {
-    if (error != null) {
-      if (!(error instanceof UnknownOutcomeException)) {
-        write.recordChangeRefused();
-      }
-      pendingCalls.failCall(batch, write, (FactdException) error);
-    } else if (group.isOverwritten(write)) {
-      // Only the cluster can assign a revision that matches no condition. It applies no change of
-      // this write, because the merged write has all its keys and a higher sequence.
-      write.lastError = null;
-      sendCalls(batch, Batch.selectUnfinished(List.of(write)), AttemptHistory.EMPTY);
-    } else {
-      pendingCalls.completeCall(batch, write, response, System.nanoTime());
-    }
   }
 
   private static @Nullable FactdException validateWrite(PendingWrite write) {

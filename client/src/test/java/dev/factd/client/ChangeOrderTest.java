@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A change waits for the earlier changes of its keys. To see that one was not sent, a test makes a
@@ -48,6 +49,23 @@ class ChangeOrderTest extends ClientTestBase {
   private void assertNoWriteWasSent() throws InterruptedException {
     var unused = async.delete("marker");
     assertThat(takeChange().getDeleteEvidence()).isEqualTo("marker");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Writes whose key sets partly overlap are sent one at a time, so each takes a hold")
+  void waitingWritesWithDifferentKeysShareAHold() throws Exception {
+    var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
+    var earlier = cluster.writes.takeExchange();
+    unused = async.putAll(Map.of("rate", VALUE, "second", VALUE));
+    unused = async.putAll(Map.of("rate", VALUE, "third", VALUE));
+
+    applyWrites(earlier);
+
+    assertThat(cluster.writes.takeExchange().request().getRequestsList())
+        .flatExtracting(WriteRequest::getChangesList)
+        .extracting(change -> change.getPut().getKey())
+        .contains("second", "third");
   }
 
   @Test
@@ -98,52 +116,6 @@ class ChangeOrderTest extends ClientTestBase {
     applyWrites(earlier);
 
     assertThat(takeChange().getDeleteEvidence()).isEqualTo("first");
-  }
-
-  @Test
-  void waitingWritesWithDifferentKeysAreMerged() throws Exception {
-    var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
-    var earlier = cluster.writes.takeExchange();
-    var overwritten = async.putAll(Map.of("rate", VALUE, "second", VALUE));
-    var last = async.putAll(Map.of("rate", ByteString.EMPTY, "third", VALUE));
-    assertNoWriteWasSent();
-
-    applyWrites(earlier);
-    var merged = cluster.writes.takeExchange();
-    WriteRequest request = merged.request().getRequests(0);
-    assertThat(request.getChangesList())
-        .extracting(change -> Map.entry(change.getPut().getKey(), change.getPut().getValue()))
-        .containsExactlyInAnyOrder(
-            Map.entry("rate", ByteString.EMPTY),
-            Map.entry("second", VALUE),
-            Map.entry("third", VALUE));
-    assertThat(request.getId().getOverlapsEarlierWrite()).isTrue();
-
-    applyWrites(merged);
-    last.join();
-    var dropped = cluster.writes.takeExchange();
-    assertThat(dropped.request().getRequests(0).getId().getSequence())
-        .isLessThan(request.getId().getSequence());
-    respond(dropped, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED).setIsOverwritten(true));
-    assertThat(overwritten.join().getIsOverwritten()).isTrue();
-  }
-
-  @Test
-  void writesAreNotMergedAcrossACompareAndSet() throws Exception {
-    var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
-    var earlier = cluster.writes.takeExchange();
-    unused = async.putAll(Map.of("rate", VALUE, "second", VALUE));
-    unused = async.compareAndSet("second", 5, VALUE);
-    unused = async.delete("second");
-
-    applyWrites(earlier);
-    var merged = cluster.writes.takeExchange();
-    assertThat(merged.request().getRequests(0).getChangesList()).allMatch(Change::hasPut);
-    applyWrites(merged);
-    var compareAndSet = cluster.writes.takeExchange();
-    assertThat(compareAndSet.request().getRequests(0).getConditionsList()).hasSize(1);
-    applyWrites(compareAndSet);
-    assertThat(takeChange().getDeleteEvidence()).isEqualTo("second");
   }
 
   @Test

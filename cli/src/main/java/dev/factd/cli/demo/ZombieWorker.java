@@ -38,7 +38,10 @@ final class ZombieWorker {
   }
 
   private static void printOutcome(Attempt attempt) {
-    System.out.println(
-        OUTCOME_PREFIX + ProtoJson.formatEnum(attempt.outcome().getValueDescriptor()));
+    // The worker also reports a queued lease that it has released.
+    if (attempt.kind() == Attempt.Kind.COMMIT) {
+      System.out.println(
+          OUTCOME_PREFIX + ProtoJson.formatEnum(attempt.outcome().getValueDescriptor()));
+    }
   }
 }
