@@ -9,6 +9,9 @@
 **Fix.** From the third election without a leader, `ElectionTrigger` doubles all its timeouts and those of the library, up to 32 s. A request for a vote has
 [no fixed timeout](bug-n20-large-entry-on-slow-link.md). With syncs of 1 s, one run served again after 14.8 s.
 
+A candidate that a higher term deposes waits for the doubled timeout too. With the plain timeout, two candidates deposed each other without end,
+and the test failed 9 of 40 runs. It now passes 40 of 40.
+
 **Rejected.** Scaling with the node's own sync time: a candidate does not know that of its voters.
 
 **Cost.** A failover that splits its votes three times in a row takes a second longer.

@@ -88,7 +88,7 @@ final class ElectionTrigger {
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       leaderId = NO_LEADER;
       isFirstFailoverAttempt = false;
-      remainingTicks = TIMEOUT_TICKS;
+      remainingTicks = TIMEOUT_TICKS + backoffTicks;
     } else if (leaderId != NO_LEADER && !isLeaderSuspected && channel.isSilent(leaderId)) {
       startFailover();
     } else if (rejoin.mayCampaign() && --remainingTicks <= 0) {
