@@ -8,6 +8,7 @@
   <description>A replicated runtime that stores derived facts and repairs them when they go stale.</description>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>client</module>
     <module>worker</module>
@@ -84,6 +85,12 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.factd</groupId>
+        <artifactId>factd-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.factd</groupId>

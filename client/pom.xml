@@ -28,6 +28,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-test-support</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

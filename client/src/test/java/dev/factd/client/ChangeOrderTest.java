@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import static dev.factd.client.WriteTest.createOutcome;
 import static dev.factd.client.WriteTest.respond;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponses;
+import dev.factd.testsupport.OpenBugException;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +55,8 @@ class ChangeOrderTest extends ClientTestBase {
 
   @Test
   @ExpectedToFail(
-      "Writes whose key sets partly overlap are sent one at a time, so each takes a hold")
+      value = "Writes whose key sets partly overlap are sent one at a time, so each takes a hold",
+      withExceptions = OpenBugException.class)
   void waitingWritesWithDifferentKeysShareAHold() throws Exception {
     var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
     var earlier = cluster.writes.takeExchange();
@@ -62,10 +65,13 @@ class ChangeOrderTest extends ClientTestBase {
 
     applyWrites(earlier);
 
-    assertThat(cluster.writes.takeExchange().request().getRequestsList())
-        .flatExtracting(WriteRequest::getChangesList)
-        .extracting(change -> change.getPut().getKey())
-        .contains("second", "third");
+    List<String> keys =
+        cluster.writes.takeExchange().request().getRequestsList().stream()
+            .flatMap(write -> write.getChangesList().stream())
+            .map(change -> change.getPut().getKey())
+            .toList();
+    assertThat(keys).contains("second");
+    assertBugIsFixed(() -> assertThat(keys).contains("third"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.wire.ClusterLayout;
@@ -12,6 +13,7 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -176,31 +178,43 @@ class DemotionTest {
 
   /** A restarted replica cannot tell this history from one in which its disk is an old copy. */
   @Test
-  @ExpectedToFail("a restarted voter of three needs both others until the failed one is demoted")
+  @ExpectedToFail(
+      value = "a restarted voter of three needs both others until the failed one is demoted",
+      withExceptions = OpenBugException.class)
   void nodeRestartsJustAfterAnotherHasFailed() {
     try (TestCluster context = new TestCluster(1)) {
       context.cluster.crashNode(0);
       context.cluster.crashNode(1);
+      context.cluster.startNode(1);
+      context.runFor(60_000);
 
-      startAndWaitUntilReady(context, 1);
+      NodeStatus status = getStatus(context, 1);
+      assertBugIsFixed(() -> assertThat(status.getIsReady()).isTrue());
     }
   }
 
   @Test
-  @ExpectedToFail("voters that have all restarted cannot rule out a recovery on the demoted node")
+  @ExpectedToFail(
+      value = "voters that have all restarted cannot rule out a recovery on the demoted node",
+      withExceptions = OpenBugException.class)
   void bothVotersRestartBesideADeadNode() {
     try (TestCluster context = new TestCluster(1)) {
       context.cluster.crashNode(2);
       context.runFor(10_000);
       context.cluster.crashNode(0);
       context.cluster.crashNode(1);
+      List.of(0, 1).forEach(context.cluster::startNode);
+      context.runFor(60_000);
 
-      startAndWaitUntilReady(context, 0, 1);
+      List<NodeStatus> statuses = List.of(getStatus(context, 0), getStatus(context, 1));
+      assertBugIsFixed(() -> assertThat(statuses).allMatch(NodeStatus::getIsReady));
     }
   }
 
   @Test
-  @ExpectedToFail("restarted voters and a demoted node with an empty disk wait for each other")
+  @ExpectedToFail(
+      value = "restarted voters and a demoted node with an empty disk wait for each other",
+      withExceptions = OpenBugException.class)
   void bothVotersRestartBesideADemotedNodeWithAnEmptyDisk() {
     try (TestCluster context = new TestCluster(1)) {
       context.cluster.crashNode(2);
@@ -211,13 +225,16 @@ class DemotionTest {
       List.of(0, 1, 2).forEach(context.cluster::startNode);
       context.runFor(15_000);
 
-      assertThat(getStatus(context, 0).getRoot().getRecoveryDetail())
-          .doesNotContain("waiting for the demoted nodes [2]");
+      String detail = getStatus(context, 0).getRoot().getRecoveryDetail();
+      assertBugIsFixed(
+          () -> assertThat(detail).doesNotContain("waiting for the demoted nodes [2]"));
     }
   }
 
   @Test
-  @ExpectedToFail("a node without a readable layout file takes its data directory as new")
+  @ExpectedToFail(
+      value = "a node without a readable layout file takes its data directory as new",
+      withExceptions = OpenBugException.class)
   void nodeWithADamagedLayoutFileJoinsARestartOfAllNodes() {
     try (TestCluster context = new TestCluster(1)) {
       List.of(0, 1, 2).forEach(context.cluster::crashNode);
@@ -226,8 +243,8 @@ class DemotionTest {
       List.of(0, 1, 2).forEach(context.cluster::startNode);
       context.runFor(15_000);
 
-      assertThat(getStatus(context, 1).getRoot().getRecoveryDetail())
-          .doesNotContain("this data directory is new");
+      String detail = getStatus(context, 1).getRoot().getRecoveryDetail();
+      assertBugIsFixed(() -> assertThat(detail).doesNotContain("this data directory is new"));
     }
   }
 

@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -26,6 +27,7 @@ import dev.factd.protocol.StaleCause;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -146,7 +148,9 @@ class InspectionTest {
   }
 
   @Test
-  @ExpectedToFail("A sweep drops the row of a deleted fact, and the stale mark names no key")
+  @ExpectedToFail(
+      value = "A sweep drops the row of a deleted fact, and the stale mark names no key",
+      withExceptions = OpenBugException.class)
   void explainNamesADeletedInputAfterASweep() {
     try (TestCluster context = new TestCluster(1, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
       context.defineFact("price");
@@ -156,9 +160,8 @@ class InspectionTest {
       context.deleteFact("price");
       context.runFor(10_000);
 
-      assertThat(context.explainFact("quote").getStaleCausesList())
-          .extracting(StaleCause::getKey)
-          .contains("price");
+      List<StaleCause> causes = context.explainFact("quote").getStaleCausesList();
+      assertBugIsFixed(() -> assertThat(causes).extracting(StaleCause::getKey).contains("price"));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.LeaderStatus;
@@ -10,6 +11,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -178,7 +180,9 @@ class StarvationTest {
   }
 
   @Test
-  @ExpectedToFail("A commit needs its closure unchanged, and no write is held for more than 16 s")
+  @ExpectedToFail(
+      value = "A commit needs its closure unchanged, and no write is held for more than 16 s",
+      withExceptions = OpenBugException.class)
   void chainThatExceedsTheLongestHoldCommitsWhileTheWritesGoOn() {
     try (TestCluster context = new TestCluster(1)) {
       defineFact(context, "level/0", 9_000, Key.ofEvidence("rate"));
@@ -186,7 +190,7 @@ class StarvationTest {
 
       ChurnResult result = runChurn(context, 60, List.of("level/1"), _ -> List.of("rate"));
 
-      assertThat(result.longestGapMillis).isLessThan(59_000);
+      assertBugIsFixed(() -> assertThat(result.longestGapMillis).isLessThan(59_000));
     }
   }
 

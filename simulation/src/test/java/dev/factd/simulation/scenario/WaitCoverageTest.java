@@ -12,6 +12,7 @@ import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -23,6 +24,7 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -291,7 +293,9 @@ class WaitCoverageTest {
   }
 
   @Test
-  @ExpectedToFail("A new leader lacks what the fact's runs read, and no worker can show it again")
+  @ExpectedToFail(
+      value = "A new leader lacks what the fact's runs read, and no worker can show it again",
+      withExceptions = OpenBugException.class)
   void failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection() {
     try (TestCluster context = new TestCluster(1)) {
       failBasket(context, createFailingProgram(RATE, 0));
@@ -300,13 +304,16 @@ class WaitCoverageTest {
       context.runFor(5_000);
       context.cluster.startNode(SHARD_LEADER);
 
-      assertThat(waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000))
-          .isEqualTo(DONE);
+      RepairProgress progress =
+          waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000);
+      assertBugIsFixed(() -> assertThat(progress).isEqualTo(DONE));
     }
   }
 
   @Test
-  @ExpectedToFail("A listing takes a withdrawn fact of unknown dependence for independent")
+  @ExpectedToFail(
+      value = "A listing takes a withdrawn fact of unknown dependence for independent",
+      withExceptions = OpenBugException.class)
   void withdrawnFactIsListedBehindANewFailedInputWithManyKeys() {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("rate", INVALID_VALUE);
@@ -319,9 +326,11 @@ class WaitCoverageTest {
               context, "quote", TestCluster.createProgram(10, 1, Key.ofFact("price"))));
       context.waitForStatus("quote", FACT_STATUS_FAILED);
 
-      assertThat(IntStream.range(0, 10))
-          .allMatch(
-              index -> listDependents(context, KEY_KIND_EVIDENCE, "fee" + index).contains("quote"));
+      List<List<String>> listings =
+          IntStream.range(0, 10)
+              .mapToObj(index -> listDependents(context, KEY_KIND_EVIDENCE, "fee" + index))
+              .toList();
+      assertBugIsFixed(() -> assertThat(listings).allMatch(keys -> keys.contains("quote")));
     }
   }
 

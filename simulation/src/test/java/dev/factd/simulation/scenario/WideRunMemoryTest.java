@@ -1,11 +1,13 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ShardStatus;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,7 +50,9 @@ class WideRunMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("A parked task keeps the inputs of its run without admission")
+  @ExpectedToFail(
+      value = "A parked task keeps the inputs of its run without admission",
+      withExceptions = OpenBugException.class)
   void parkedRunKeepsNoInputs() {
     try (TestCluster context = new TestCluster(1)) {
       List<Key> inputs = new ArrayList<>(ROWS);
@@ -63,7 +67,8 @@ class WideRunMemoryTest {
       context.startWorker();
       context.runFor(2_000);
 
-      assertThat(getIndexBytes(context) - indexBytes).isLessThan(8L * ROWS.size());
+      long addedBytes = getIndexBytes(context) - indexBytes;
+      assertBugIsFixed(() -> assertThat(addedBytes).isLessThan(8L * ROWS.size()));
     }
   }
 

@@ -3,14 +3,16 @@ package dev.factd.systemtests.scenarios;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalNode;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,13 +47,16 @@ class DroppedNodeTest {
   }
 
   @ConcurrentTest
-  @ExpectedToFail("Nodes that never restarted cannot tell a recovery from a partition")
+  @ExpectedToFail(
+      value = "Nodes that never restarted cannot tell a recovery from a partition",
+      withExceptions = OpenBugException.class)
   void newClientGetsNoAnswerFromThem() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
 
-      assertThatThrownBy(() -> readRateWithNewClient(cluster))
-          .isInstanceOf(RetryableException.class);
+      Throwable error = catchThrowable(() -> readRateWithNewClient(cluster));
+      assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
+      assertThat(error).isInstanceOf(RetryableException.class);
     }
   }
 

@@ -10,8 +10,10 @@ import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import dev.factd.client.FactdClient;
@@ -21,6 +23,7 @@ import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.systemtests.cli.CommandResult;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -257,7 +260,8 @@ class RecoveryTest {
 
   @ConcurrentTest
   @ExpectedToFail(
-      "The first start of a single node and a start on a wiped disk have the same input")
+      value = "The first start of a single node and a start on a wiped disk have the same input",
+      withExceptions = OpenBugException.class)
   void singleFoundingNodeWithAnEmptyDiskFoundsNoNewCluster() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
       LocalNode node = cluster.getProcesses().getNode(0);
@@ -266,7 +270,9 @@ class RecoveryTest {
       node.restart();
 
       try (FactdClient client = FactdClient.connect(cluster.getOptions())) {
-        assertThatThrownBy(() -> client.get("rate")).isInstanceOf(RetryableException.class);
+        Throwable error = catchThrowable(() -> client.get("rate"));
+        assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
+        assertThat(error).isInstanceOf(RetryableException.class);
       }
     }
   }
