@@ -82,6 +82,12 @@ public final class ClosureBuilder {
     return total;
   }
 
+  public void clear() {
+    count = 0;
+    isSorted = true;
+    segmentIds.clear();
+  }
+
   /** Returns the closure, and empties the builder. */
   public Closure takeClosure() {
     return new Closure(takeBytes(), 0);

@@ -22,6 +22,12 @@ final class LeaseHistory {
   /** Reads that were parked because no input arrived. */
   int readTimeoutCount;
 
+  /** The first missing input of the last parked run whose closure did not fit in memory. */
+  long unadmittedInputHash;
+
+  /** Consecutive such runs that lacked that same input. */
+  int unadmittedRunCount;
+
   /** Leases that were ended when an input changed, since the last rejected result. */
   int preemptionCount;
 

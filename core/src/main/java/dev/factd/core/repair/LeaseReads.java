@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
@@ -41,11 +42,18 @@ final class LeaseReads {
   /** The input facts that a read requests at once while their size is unknown. */
   private static final int FIRST_REQUEST_COUNT = 16;
 
+  /**
+   * Without the memory for an attempt, a task waits for its missing inputs as for hints, which ends
+   * if they are blocked. After this many such runs it fails, so that it does not repeat them.
+   */
+  private static final int MAX_UNADMITTED_RUN_COUNT = 3;
+
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final InputResolver resolver;
   private final InputSubscriber subscriber;
+  private final RunAdmission runAdmission;
   // The leases whose reads wait for room on their streams, or for an import. May hold leases that
   // have ended.
   private final List<ActiveLease> pausedLeases = new ArrayList<>();
@@ -55,12 +63,14 @@ final class LeaseReads {
       TaskTable tasks,
       LeaseTable leases,
       InputResolver resolver,
-      InputSubscriber subscriber) {
+      InputSubscriber subscriber,
+      RunAdmission runAdmission) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
     this.resolver = resolver;
     this.subscriber = subscriber;
+    this.runAdmission = runAdmission;
   }
 
   void receiveRead(WorkerSession session, ReadRequest request) {
@@ -217,12 +227,15 @@ final class LeaseReads {
     // Inputs that were attached and not yet read are probably read later.
     hints.addAll(lease.computation.getInputRefs());
     LongSet seen = new LongOpenHashSet();
-    task.hints =
+    tasks.setHints(
+        task,
         hints.stream()
             .filter(hint -> seen.add(hint.getHash()))
             .limit(Limits.MAX_DIRECT_INPUT_COUNT)
-            .toList();
-    if (!lease.isSuperseded) {
+            .toList());
+    MemoryAdmission.Refusal refusal =
+        lease.isSuperseded ? null : runAdmission.admitRun(task, read, missing.size());
+    if (!lease.isSuperseded && refusal == null) {
       Attempt attempt =
           tasks.recordAttempt(
               task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
@@ -231,7 +244,26 @@ final class LeaseReads {
       tasks.dropStaleAttempt(task);
     }
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED, List.of());
-    leases.release(lease, Outcome.OUTCOME_PARKED);
+    if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {
+      leases.release(lease, Outcome.OUTCOME_PARKED);
+    } else if (refusal.isTemporary()) {
+      leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
+    } else {
+      leases.failForMemory(lease, read, "the inputs of a run that waits for an input fact");
+    }
+  }
+
+  /** Counts a run that left no attempt. Returns how many in a row have lacked the same input. */
+  private static int countUnadmittedRuns(Task task, List<InputRef> missing) {
+    if (missing.isEmpty()) {
+      return 0;
+    }
+    LeaseHistory history = task.getOrCreateHistory();
+    if (history.unadmittedInputHash != missing.getFirst().getHash()) {
+      history.unadmittedInputHash = missing.getFirst().getHash();
+      history.unadmittedRunCount = 0;
+    }
+    return ++history.unadmittedRunCount;
   }
 
   void resumePausedReads() {

@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.ResolvedInput;
@@ -26,9 +27,7 @@ final class LeaseTable {
   /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
   static final int MAX_ATTACHED_BYTES = 2 << 20;
 
-  /** A failed task keeps up to this many inputs without asking for the memory. */
-  static final int MAX_UNCOUNTED_INPUT_COUNT = 16;
-
+  private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_ENDED_COUNT = 1 << 16;
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
@@ -42,6 +41,7 @@ final class LeaseTable {
   private final TaskTable tasks;
   private final WorkerPool workers;
   private final CrashBackoff crashBackoff;
+  private final RunAdmission runAdmission;
   private final Long2ObjectLinkedOpenHashMap<ActiveLease> leases =
       new Long2ObjectLinkedOpenHashMap<>();
   // Why recent leases ended without a commit, so that a late result is told the cause.
@@ -50,11 +50,17 @@ final class LeaseTable {
   private long lastCounter;
   private long checkedNanos;
 
-  LeaseTable(LeaderTerm term, TaskTable tasks, WorkerPool workers, CrashBackoff crashBackoff) {
+  LeaseTable(
+      LeaderTerm term,
+      TaskTable tasks,
+      WorkerPool workers,
+      CrashBackoff crashBackoff,
+      RunAdmission runAdmission) {
     this.term = term;
     this.tasks = tasks;
     this.workers = workers;
     this.crashBackoff = crashBackoff;
+    this.runAdmission = runAdmission;
     this.checkedNanos = term.loop().getNanoTime();
   }
 
@@ -154,11 +160,24 @@ final class LeaseTable {
     lease.addAttachedBytes(-lease.attachedBytes);
     lease.refusePendingRead(cause == null ? Outcome.OUTCOME_TOKEN_SUPERSEDED : cause);
     if (cause != null) {
-      tasks.recordUnsettledRun(lease.task, lease.computation);
+      recordUnsettledRun(lease);
       endedLeases.put(lease.counter, cause);
       if (endedLeases.size() > MAX_ENDED_COUNT) {
         endedLeases.removeFirst();
       }
+    }
+  }
+
+  /** Only a fact without a value keeps the closures of such runs. */
+  private void recordUnsettledRun(ActiveLease lease) {
+    Task task = lease.task;
+    if (task.record != null && task.record.hasValue()) {
+      return;
+    }
+    if (runAdmission.admitRun(task, lease.computation, 0) == null) {
+      tasks.recordUnsettledRun(task, lease.computation);
+    } else {
+      tasks.recordOmittedRun(task);
     }
   }
 
@@ -168,12 +187,25 @@ final class LeaseTable {
     tasks.enqueue(lease.task, true);
   }
 
+  /** Ends a lease, and repeats its run when the nodes' next reports may show enough memory. */
+  void deferForMemory(ActiveLease lease, Outcome cause) {
+    release(lease, cause);
+    tasks.defer(lease.task, MEMORY_RETRY_NANOS);
+  }
+
   /**
    * Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. A run on
    * superseded inputs is only repeated.
    */
   void fail(ActiveLease lease, Computation computation, String message, Outcome cause) {
-    fail(lease, computation, message, cause, false);
+    MemoryAdmission.Refusal refusal = runAdmission.admitRun(lease.task, computation, 0);
+    if (refusal == null) {
+      fail(lease, computation, message, cause, false);
+    } else if (refusal.isTemporary()) {
+      deferForMemory(lease, cause);
+    } else {
+      failForMemory(lease, computation, "the inputs of a failed run");
+    }
   }
 
   /**
@@ -181,7 +213,7 @@ final class LeaseTable {
    * run are not kept, since they would take more than that. No change of them ends the shortage.
    */
   void failForMemory(ActiveLease lease, Computation computation, String subject) {
-    boolean isWide = computation.inputs().size() > MAX_UNCOUNTED_INPUT_COUNT;
+    boolean isWide = runAdmission.countKeys(computation) > RunAdmission.MAX_UNCOUNTED_KEY_COUNT;
     fail(
         lease,
         isWide ? computation.withoutAnyInput() : computation,
@@ -197,7 +229,7 @@ final class LeaseTable {
       Outcome cause,
       boolean areInputsOmitted) {
     Task task = lease.task;
-    task.hints = computation.getInputRefs();
+    tasks.setHints(task, computation.getInputRefs());
     if (lease.isSuperseded || !tasks.isCurrent(computation)) {
       tasks.recordSupersededRun(task, StaleFinder.UNKNOWN_KEY);
       release(lease, cause);
@@ -273,7 +305,13 @@ final class LeaseTable {
       return;
     }
     remove(lease, cause);
-    Attempt attempt = tasks.recordAttempt(task, lease.computation, LongSets.EMPTY_SET);
+    boolean isAdmitted = runAdmission.admitRun(task, lease.computation, 0) == null;
+    Attempt attempt =
+        tasks.recordAttempt(
+            task,
+            isAdmitted ? lease.computation : lease.computation.withoutAnyInput(),
+            LongSets.EMPTY_SET);
+    attempt.areInputsOmitted = !isAdmitted;
     attempt.count++;
     attempt.failedOffer = lease.offer;
     if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {

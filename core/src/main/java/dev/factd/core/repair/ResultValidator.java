@@ -3,13 +3,10 @@ package dev.factd.core.repair;
 import com.google.common.base.Ascii;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
-import dev.factd.core.memory.MemoryAdmission;
-import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
-import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
@@ -27,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Checks the results of workers against their fencing tokens, and applies those that pass. */
 final class ResultValidator {
   private static final int MAX_FAILURE_LENGTH = 2000;
-  private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final MemorySize FAILED_INPUT_SIZE = new MemorySize(96, 8);
   private static final long MAX_REPORTED_MICROS = TimeUnit.HOURS.toMicros(1);
   // No repair waits for an outcome, so it can travel with the next lease.
   private static final long OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -38,7 +33,6 @@ final class ResultValidator {
   private final LeaseTable leases;
   private final WorkerPool workers;
   private final CommitWriter commits;
-  private final MemoryAdmission admission;
 
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
 
@@ -47,14 +41,12 @@ final class ResultValidator {
       TaskTable tasks,
       LeaseTable leases,
       WorkerPool workers,
-      CommitWriter commits,
-      MemoryAdmission admission) {
+      CommitWriter commits) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
     this.workers = workers;
     this.commits = commits;
-    this.admission = admission;
   }
 
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
@@ -183,7 +175,7 @@ final class ResultValidator {
       case RESULT_KIND_FAIL -> {
         lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
         String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
-        recordFailure(lease, computation, message);
+        leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
       case RESULT_KIND_RELEASE -> leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       case RESULT_KIND_RENEW, UNRECOGNIZED -> {}
@@ -197,33 +189,6 @@ final class ResultValidator {
     if (attempt != null && attempt.failedOffer != null) {
       attempt.failedOffer.recordSuccessElsewhere(now);
     }
-  }
-
-  /** A failed task keeps the run's inputs as hints, in a closure, and in the index. */
-  private void recordFailure(ActiveLease lease, Computation computation, String message) {
-    Attempt previous = lease.task.attempt;
-    int addedCount =
-        computation.inputs().size() - (previous == null ? 0 : previous.closure.getEntryCount());
-    MemoryAdmission.Refusal refusal = null;
-    if (addedCount > LeaseTable.MAX_UNCOUNTED_INPUT_COUNT) {
-      MemorySize size = FAILED_INPUT_SIZE.multipliedBy(addedCount);
-      refusal = admission.tryReserve(size, MemoryLevel.GROWTH);
-      if (refusal == null) {
-        admission.endStep(size);
-      }
-    }
-    if (refusal == null) {
-      leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
-    } else if (refusal.isTemporary()) {
-      deferRun(lease);
-    } else {
-      leases.failForMemory(lease, computation, "the inputs of a failed run");
-    }
-  }
-
-  private void deferRun(ActiveLease lease) {
-    leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
-    tasks.defer(lease.task, MEMORY_RETRY_NANOS);
   }
 
   private Outcome commitResult(ActiveLease lease, Computation computation, Result result) {
@@ -251,11 +216,11 @@ final class ResultValidator {
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }
     if (changedHash == CommitWriter.AWAITS_MEMORY_REPORT) {
-      deferRun(lease);
+      leases.deferForMemory(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       return Outcome.OUTCOME_TOKEN_SUPERSEDED;
     }
     if (changedHash != CommitWriter.COMMITTED) {
-      task.hints = computation.getInputRefs();
+      tasks.setHints(task, computation.getInputRefs());
       tasks.recordSupersededRun(task, changedHash);
       leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
       return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;

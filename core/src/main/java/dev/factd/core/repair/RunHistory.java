@@ -69,6 +69,12 @@ final class RunHistory {
     }
   }
 
+  void recordOmittedRun(Task task) {
+    if (lacksValue(task)) {
+      readsByHash.put(task.hash, readsByHash.get(task.hash).withLaterClosure(Closure.EMPTY, true));
+    }
+  }
+
   /** The last run asked for these input facts while they were not VALID. */
   void recordRequiredInputs(Task task, LongSet requiredInputs) {
     if (!requiredInputs.isEmpty() && lacksValue(task)) {

@@ -70,8 +70,11 @@ public final class ShardRepairs {
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
     runs = new RunHistory(term);
-    tasks = new TaskTable(term, causes, queue, workers, index, runs, callbacks);
-    leases = new LeaseTable(term, tasks, workers, crashBackoff);
+    tasks =
+        new TaskTable(
+            term, causes, queue, workers, index, runs, host.getMemoryAdmission(), callbacks);
+    RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
+    leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
@@ -80,9 +83,9 @@ public final class ShardRepairs {
     waits = new InputWaits(term, tasks, subscriber);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
-    reads = new LeaseReads(term, tasks, leases, resolver, subscriber);
+    reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
-    results = new ResultValidator(term, tasks, leases, workers, commits, host.getMemoryAdmission());
+    results = new ResultValidator(term, tasks, leases, workers, commits);
     starter =
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);

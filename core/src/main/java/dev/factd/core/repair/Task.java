@@ -62,7 +62,7 @@ final class Task implements Repair {
   /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;
 
-  /** Replaces the inputs of the stored record as the prediction of what the next run reads. */
+  /** Replaces the stored inputs as the prediction of the next run's reads. HintCache writes it. */
   @Nullable List<InputRef> hints;
 
   /** Set while WAITING. */

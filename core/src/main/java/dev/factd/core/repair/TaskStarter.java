@@ -248,7 +248,7 @@ final class TaskStarter {
         commits.writeCommit(task, stored, computation, stored.getValue(), leases.takeCounter());
     if (result == CommitWriter.LACKS_MEMORY || result == CommitWriter.AWAITS_MEMORY_REPORT) {
       // The hints cause a run, whose result then waits or fails.
-      task.hints = computation.getInputRefs();
+      tasks.setHints(task, computation.getInputRefs());
     }
     if (result == CommitWriter.COMMITTED) {
       cutoffCount++;

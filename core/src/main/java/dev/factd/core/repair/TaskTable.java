@@ -7,7 +7,9 @@ import com.google.common.collect.SetMultimap;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
@@ -26,6 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private final RunHistory runs;
   private final Listener listener;
   private final TaskTimers timers;
+  private final HintCache hintCache;
   private final FailureMessages failureMessages = new FailureMessages();
   // Oldest first.
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
@@ -83,6 +87,7 @@ final class TaskTable implements InputPublisher.Repairs {
       WorkerPool workers,
       DependencyIndex index,
       RunHistory runs,
+      MemoryAdmission admission,
       Listener listener) {
     this.term = term;
     this.causes = causes;
@@ -92,6 +97,7 @@ final class TaskTable implements InputPublisher.Repairs {
     this.runs = runs;
     this.listener = listener;
     this.timers = new TaskTimers(term.loop());
+    this.hintCache = new HintCache(admission::getMaxHintBytes);
   }
 
   @Nullable Task get(long hash) {
@@ -163,6 +169,11 @@ final class TaskTable implements InputPublisher.Repairs {
     task.cause.taskCount--;
     tasks.remove(task.hash);
     runs.removeFact(task.hash);
+    hintCache.removeHints(task);
+  }
+
+  void setHints(Task task, List<InputRef> hints) {
+    hintCache.putHints(task, hints);
   }
 
   void setState(Task task, Task.State next) {
@@ -321,6 +332,11 @@ final class TaskTable implements InputPublisher.Repairs {
   /** The task's lease has ended without a commit. */
   void recordUnsettledRun(Task task, Computation computation) {
     runs.recordUnsettledRun(task, computation);
+  }
+
+  /** Like {@link #recordUnsettledRun}, for a run whose closure does not fit in memory. */
+  void recordOmittedRun(Task task) {
+    runs.recordOmittedRun(task);
   }
 
   /** The task's last run asked for {@code blocker}, which is FAILED, undefined or blocked. */

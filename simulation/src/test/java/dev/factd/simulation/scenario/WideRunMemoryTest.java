@@ -1,24 +1,28 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.RepairState;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** During a shortage, a run with many inputs leaves nothing in memory, and succeeds afterwards. */
 class WideRunMemoryTest {
   private static final long LIMIT_BYTES = 1L << 30;
+  private static final int TOTAL_COUNT = 10;
   private static final List<Key> ROWS =
       IntStream.range(0, 500).mapToObj(index -> Key.ofEvidence("row/" + index)).toList();
 
@@ -50,25 +54,103 @@ class WideRunMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A parked task keeps the inputs of its run without admission",
-      withExceptions = OpenBugException.class)
   void parkedRunKeepsNoInputs() {
     try (TestCluster context = new TestCluster(1)) {
-      List<Key> inputs = new ArrayList<>(ROWS);
-      inputs.add(Key.ofFact("undefined"));
-      Program program = TestCluster.createProgram(10, 0, inputs.toArray(Key[]::new));
-      for (int index = 0; index < 10; index++) {
-        context.defineFact("total/" + index, program, ROWS);
-      }
+      defineTotals(context, Key.ofFact("undefined"));
       setUsedPercent(context, 95);
       long indexBytes = getIndexBytes(context);
 
       context.startWorker();
       context.runFor(2_000);
 
-      long addedBytes = getIndexBytes(context) - indexBytes;
-      assertBugIsFixed(() -> assertThat(addedBytes).isLessThan(8L * ROWS.size()));
+      assertThat(getIndexBytes(context) - indexBytes).isLessThan(8L * ROWS.size());
+      assertThat(context.waitForStatus("total/0", FACT_STATUS_FAILED).getMessage())
+          .contains("lacks the memory for the inputs of a run that waits");
+      setUsedPercent(context, 50);
+      context.defineFact("undefined");
+      context.waitUntilValid("total/0");
+    }
+  }
+
+  @Test
+  void lostLeaseKeepsNoInputs() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineTotals(context, Key.ofEvidence("rate"));
+      setUsedPercent(context, 95);
+      long indexBytes = getIndexBytes(context);
+
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      IntStream.range(0, TOTAL_COUNT).forEach(_ -> worker.takeJob());
+      worker.close();
+
+      assertThat(getIndexBytes(context) - indexBytes).isLessThan(8L * ROWS.size());
+    }
+  }
+
+  @Test
+  void repairThatAddsNothingWaitsForAStaleInputAndCommits() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("switch", 2);
+      context.putEvidence("rate", 1);
+      context.defineFact("input/a");
+      context.defineFact("input/b", TestCluster.createProgram(10, 2_000, Key.ofEvidence("rate")));
+      List<Program.Step> steps = new ArrayList<>();
+      ROWS.forEach(row -> steps.add(new Program.Read(row)));
+      steps.add(
+          new Program.Branch(
+              Key.ofEvidence("switch"), Key.ofFact("input/a"), Key.ofFact("input/b")));
+      context.defineFact("total", new Program(TestCluster.FUNCTION, steps, 10, 0), ROWS);
+      context.startWorker();
+      context.waitUntilValid("input/b");
+      context.waitUntilValid("total");
+      setUsedPercent(context, 91);
+
+      context.putEvidence("rate", 2);
+      context.putEvidence("switch", 3);
+
+      context.waitUntilValid("total");
+      assertThat(context.collectNotices("total")).noneMatch(Notice::getIsWithdrawn);
+    }
+  }
+
+  /** A sixteenth of the heap holds the hints of two of the facts. */
+  @Test
+  void oldestHintsAreEvictedAndTheirTasksKeepWaiting() {
+    try (TestCluster context = new TestCluster(1)) {
+      MemoryLimit heap =
+          MemoryLimit.newBuilder()
+              .setKind(MemoryLimit.Kind.KIND_HEAP)
+              .setLimitBytes(16 * 70_000)
+              .build();
+      context.cluster.getNode(1).setMemoryModel(_ -> List.of(heap));
+      List<Key> inputs = new ArrayList<>(ROWS);
+      inputs.add(Key.ofFact("input"));
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      for (int index = 0; index < TOTAL_COUNT; index++) {
+        context.defineFact("total/" + index, inputs.toArray(Key[]::new));
+        context.runFor(1_500);
+      }
+      for (int index = 0; index < TOTAL_COUNT; index++) {
+        assertThat(context.explainFact("total/" + index).getRepairState())
+            .isEqualTo(RepairState.REPAIR_STATE_INPUT_UNDEFINED);
+      }
+
+      context.defineFact("input");
+      worker.commitJob(worker.takeJob());
+
+      // Only a lease that carries all its inputs needs no further read.
+      List<Job> jobs = Stream.generate(worker::takeJob).limit(TOTAL_COUNT).toList();
+      assertThat(jobs).map(Job::getKey).startsWith("total/8", "total/9");
+      assertThat(jobs).map(worker::commitJob).containsOnly(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  private static void defineTotals(TestCluster context, Key lastInput) {
+    List<Key> inputs = new ArrayList<>(ROWS);
+    inputs.add(lastInput);
+    Program program = TestCluster.createProgram(10, 0, inputs.toArray(Key[]::new));
+    for (int index = 0; index < TOTAL_COUNT; index++) {
+      context.defineFact("total/" + index, program, ROWS);
     }
   }
 
