@@ -16,6 +16,6 @@ its workers: it now moves once.
 
 **Cost.** A fact that really fails runs up to once on each worker before it backs off. That ends when no worker is healthy and a shard has more than 16 failed facts of the function.
 
-**Not changed.** A fact that crashes its worker still costs that worker's other leases and its restart time.
+**Not changed.** A fact that crashes its worker still costs that worker's other leases and its restart time: see [crashes under churn](bug-r14-crashes-under-churn.md).
 
 **Tests.** `FaultyWorkerTest.chainIsRepairedByOneHealthyWorkerAmongManyBrokenOnes`, `ejectedWorkerGetsRetriesWhenAllOthersFail` and `factThatFailsOnEveryWorkerBacksOff`; `WorkerLossTest`; `WorkerGroupTest`.

@@ -8,7 +8,16 @@
 
 **Cost.** Such a fact is retried only by its backoff, within 30 s, and reads its inputs again without hints.
 
-**Left.** A parked or superseded task keeps its inputs without admission: `parkedRunKeepsNoInputs` is expected to fail. Failing such a task would also fail
-repairs that add nothing, since a wide repair is often parked.
+## Parked, superseded and lost runs
 
-**Test.** `WideRunMemoryTest.failedRunKeepsNoInputs`.
+The first fix left these out, because failing a parked task would also fail repairs that add nothing. They kept about 100 bytes for each input.
+
+**Fix.** Four fifths of that were hints, which only save reads. `HintCache` gives them a sixteenth of the heap, and evicts the oldest. The closure takes no more than the
+commit would, so `RunAdmission` admits it like a result, above 32 keys. Without room, a parked task waits for its missing inputs as for hints, so a repair
+that adds nothing still commits. It fails only when three runs in a row have lacked the same input.
+
+**Option not taken.** Admitting the hints too would let facts that wait for an undefined input cause the shortage that refuses its definition, at a fifth of the size.
+
+**Cost.** A run whose hints were evicted reads its inputs again. During a shortage, a wide fact whose input is undefined, or takes more than about 30 s, is FAILED instead of STALE.
+
+**Tests.** `WideRunMemoryTest`.

@@ -50,8 +50,7 @@ final class ActiveLease {
     this.computation = computation;
     this.hasStarted = !offer.getSession().hello.getReportsStarts();
     this.startNanos = grantedNanos;
-    this.needsStartConfirmation =
-        !hasStarted && task.attempt != null && task.attempt.lostLeaseCount > 0;
+    this.needsStartConfirmation = !hasStarted && task.hasLostLease();
   }
 
   /** Starts the function's timeout. Later calls have no effect. */
@@ -60,6 +59,10 @@ final class ActiveLease {
       hasStarted = true;
       startNanos = now;
     }
+  }
+
+  boolean hasStarted() {
+    return hasStarted;
   }
 
   /** A worker may die before it reports a start that needs no confirmation. */

@@ -25,8 +25,11 @@ final class Attempt {
   /** The failed runs that have doubled the delay of the next retry. */
   int backoffCount;
 
-  /** The leases that expired, or whose stream ended. */
+  /** The leases that expired, or whose stream ended, and whose function may have run. */
   int lostLeaseCount;
+
+  /** Those of the lost leases whose function is known to have started. */
+  int lostRunCount;
 
   @Nullable String failure;
 

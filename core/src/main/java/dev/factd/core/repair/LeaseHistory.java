@@ -1,6 +1,6 @@
 package dev.factd.core.repair;
 
-/** The leases and waits of one task that ended through no fault of its function. */
+/** What the leases and waits of one task have shown. It outlasts a change of the inputs. */
 final class LeaseHistory {
 
   /** The changes that have superseded a run, or the inputs for which the task waited. */
@@ -18,6 +18,17 @@ final class LeaseHistory {
 
   /** Leases that were taken from a silent worker before they expired. */
   int takeoverCount;
+
+  /** A lease has expired, or its stream has ended. */
+  boolean hasLostLease;
+
+  /**
+   * The attempts, each on other input versions, that have lost a started run since one returned.
+   */
+  int crashedAttemptCount;
+
+  /** The revision of the function version that {@link #crashedAttemptCount} applies to. */
+  long crashedFunctionRevision;
 
   /** Reads that were parked because no input arrived. */
   int readTimeoutCount;

@@ -27,11 +27,13 @@ final class LeaseTable {
   /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
   static final int MAX_ATTACHED_BYTES = 2 << 20;
 
+  /** Applies to the runs on the same inputs, and to the number of different inputs. */
+  static final int LOSSES_BEFORE_FAILURE = 3;
+
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_ENDED_COUNT = 1 << 16;
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
-  private static final int LOSSES_BEFORE_FAILURE = 3;
   // The rejection of a faster function's result comes about as soon as a new lease could start.
   private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   // The function may no longer read the input that keeps changing, which only its result can show.
@@ -292,7 +294,8 @@ final class LeaseTable {
 
   /**
    * Ends the lease of a worker that died or hung. The fact may be the cause, so from the second
-   * loss on it backs off. The random delays separate it from the facts that shared its worker.
+   * loss on it backs off. The random delays separate it from the facts that shared its worker. Only
+   * runs that are known to have started can make it FAILED.
    */
   void revoke(ActiveLease lease, Outcome cause) {
     Task task = lease.task;
@@ -314,13 +317,19 @@ final class LeaseTable {
     attempt.areInputsOmitted = !isAdmitted;
     attempt.count++;
     attempt.failedOffer = lease.offer;
-    if (++attempt.lostLeaseCount == 1 || lease.isSuperseded) {
+    attempt.lostLeaseCount++;
+    task.getOrCreateHistory().hasLostLease = true;
+    if (lease.hasStarted() && ++attempt.lostRunCount == 1) {
+      task.addCrashedAttempt();
+    }
+    int lostRunCount = Math.max(attempt.lostRunCount, task.getCrashedAttemptCount());
+    boolean isFailed = lostRunCount >= LOSSES_BEFORE_FAILURE;
+    if ((attempt.lostLeaseCount == 1 && !isFailed) || lease.isSuperseded) {
       tasks.enqueue(task, true);
       return;
     }
-    if (attempt.lostLeaseCount >= LOSSES_BEFORE_FAILURE) {
-      tasks.setFailure(
-          task, "the worker stopped or timed out in " + attempt.lostLeaseCount + " attempts");
+    if (isFailed) {
+      tasks.setFailure(task, "the worker stopped or timed out in " + lostRunCount + " attempts");
     }
     tasks.backOff(task, attempt.lostLeaseCount + 2);
   }

@@ -167,12 +167,14 @@ final class ResultValidator {
         lease.computation.selectInputs(result.getUnreadIndexesList(), result.getReadOrderList());
     switch (result.getKind()) {
       case RESULT_KIND_COMMIT -> {
+        lease.task.clearCrashedAttempts();
         lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
         lease.task.function.recordResultSize(result.getValue().size());
         recordSuccess(lease, now);
         return commitResult(lease, computation, result);
       }
       case RESULT_KIND_FAIL -> {
+        lease.task.clearCrashedAttempts();
         lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
         String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
         leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);

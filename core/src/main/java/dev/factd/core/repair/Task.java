@@ -125,7 +125,33 @@ final class Task implements Repair {
 
   /** Whether this fact may be what made its workers crash or hang. */
   boolean isCrashSuspect() {
-    return attempt != null && attempt.lostLeaseCount > (function.hasReturned() ? 1 : 0);
+    return (attempt != null && attempt.lostLeaseCount > (function.hasReturned() ? 1 : 0))
+        || getCrashedAttemptCount() >= LeaseTable.LOSSES_BEFORE_FAILURE;
+  }
+
+  /** Whether a lease was lost before, so that the next run must confirm its start. */
+  boolean hasLostLease() {
+    return history != null && history.hasLostLease;
+  }
+
+  /** See {@link LeaseHistory#crashedAttemptCount}. A new function version starts at 0. */
+  int getCrashedAttemptCount() {
+    return history != null && history.crashedFunctionRevision == function.getRevision()
+        ? history.crashedAttemptCount
+        : 0;
+  }
+
+  void addCrashedAttempt() {
+    int count = getCrashedAttemptCount() + 1;
+    getOrCreateHistory().crashedAttemptCount = count;
+    getOrCreateHistory().crashedFunctionRevision = function.getRevision();
+  }
+
+  /** A run has returned, so the function does not crash on every input. */
+  void clearCrashedAttempts() {
+    if (history != null) {
+      history.crashedAttemptCount = 0;
+    }
   }
 
   @Override

@@ -54,7 +54,7 @@ class RunStartTest {
   }
 
   @SeededTest
-  void onlyRunsThatMayHaveStartedCountAsCrashes(long seed) {
+  void onlyRunsThatHaveStartedFailAFact(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
       for (int count = 0; count < 5; count++) {
@@ -65,7 +65,11 @@ class RunStartTest {
       context.runFor(100);
       assertThat(context.explainFact("quote").getAttemptCount()).isEqualTo(1);
 
-      for (int count = 0; count < 2; count++) {
+      for (int count = 0; count < 3; count++) {
+        context.runFor(100);
+        assertThat(context.lookupFact(0, "quote").getStatus())
+            .as("status after %s started runs", count)
+            .isEqualTo(FactStatus.FACT_STATUS_STALE);
         ManualWorker worker = startWorker(context);
         worker.confirmStart(worker.takeJob());
         worker.close();

@@ -1,0 +1,90 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.Outcome;
+import dev.factd.simulation.client.Job;
+
+/** A fact that crashes its workers costs a bounded number of crashes, whatever its inputs do. */
+class CrashingFactTest {
+  @SeededTest
+  void factThatCrashesOnEveryInputIsWithdrawnAndPacedUnderChurn(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = startWorker(context);
+      worker.commitJob(worker.takeJob());
+
+      int crashCount = 0;
+      long endNanos = context.scheduler.getTimeNanos() + 60 * SECOND;
+      for (int rate = 2; context.scheduler.getTimeNanos() < endNanos; rate++) {
+        context.putEvidence("rate", rate);
+        context.runFor(100);
+        if (worker.hasJob()) {
+          crashWorker(context, worker);
+          crashCount++;
+          worker = startWorker(context);
+        }
+      }
+
+      assertThat(crashCount).as("crashes in 60 s").isBetween(4, 8);
+      assertThat(context.collectNotices("quote")).anyMatch(Notice::getIsWithdrawn);
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void correctedInputIsTriedAtOnce(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      for (int count = 0; count < 5; count++) {
+        crashWorker(context, startWorker(context));
+      }
+      context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
+      ManualWorker worker = startWorker(context);
+
+      context.putEvidence("rate", 2);
+      context.runFor(100);
+
+      assertThat(worker.hasJob()).isTrue();
+    }
+  }
+
+  @SeededTest
+  void newFunctionVersionIsTriedAtOnceAfterCrashesOnManyInputs(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      for (int rate = 2; rate < 8; rate++) {
+        crashWorker(context, startWorker(context));
+        context.putEvidence("rate", rate);
+      }
+      context.functionVersions.put(TestCluster.FUNCTION, 2);
+      ManualWorker worker = startWorker(context);
+
+      Change.Builder change = Change.newBuilder();
+      change.getSetFunctionVersionBuilder().setFunction(TestCluster.FUNCTION).setVersion(2);
+      context.writeChange(change.build());
+      context.runFor(600);
+
+      assertThat(worker.hasJob()).isTrue();
+    }
+  }
+
+  private static ManualWorker startWorker(TestCluster context) {
+    return new ManualWorker(context, SHARD_LEADER, hello -> hello.setReportsStarts(true));
+  }
+
+  /** The worker dies in its next run, before it has reported a start that needs no confirmation. */
+  private static void crashWorker(TestCluster context, ManualWorker worker) {
+    Job job = worker.takeJob();
+    if (job.needsStartConfirmation()) {
+      worker.confirmStart(job);
+    }
+    worker.close();
+    context.runFor(10);
+  }
+}
