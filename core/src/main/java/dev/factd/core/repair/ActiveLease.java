@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.protocol.Outcome;
@@ -78,6 +79,14 @@ final class ActiveLease {
   void addAttachedBytes(long byteCount) {
     attachedBytes += byteCount;
     offer.getWorker().addLeasedBytes(byteCount);
+  }
+
+  /** Adds everything that the result may depend on so far, with the inputs of the pending read. */
+  void addResolvedInputsTo(ClosureBuilder closure) {
+    computation.addTo(closure);
+    if (pendingRead != null) {
+      pendingRead.inputs.forEach(input -> input.addTo(closure));
+    }
   }
 
   /** Ends the wait of the pending read, and returns its request if there is one. */

@@ -61,7 +61,7 @@ final class Sweeper {
     }
     isRunning = true;
     for (ActiveLease lease : leases.copyAll()) {
-      lease.computation.addTo(closureBuilder);
+      lease.addResolvedInputsTo(closureBuilder);
       lease.isSuperseded |= isAffected(closureBuilder.takeClosure());
     }
     LongArrayList hashes = tasks.copyHashes();

@@ -3,6 +3,7 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.protocol.Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
@@ -79,6 +80,34 @@ class TombstoneTest {
       Job job = worker.takeJob();
       context.writeChange(DELETE_RATE);
 
+      waitUntilSwept(context);
+
+      assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
+    }
+  }
+
+  @SeededTest
+  void commitIsRejectedIfTheSweepBeganWhileItsReadWaitedForALaterInput(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2, 1 << 30, 50)) {
+      context.electLeader(SHARD_GROUP + 1, 1);
+      String remote = context.findKey("remote", 1);
+      context.getReplica(SHARD_LEADER, SHARD_GROUP + 1).delayApply(2 * SECOND);
+      context.defineFact(remote);
+      ManualWorker remoteWorker = new ManualWorker(context, 1);
+      remoteWorker.commitJob(remoteWorker.takeJob());
+      context.putEvidence("rate", 1);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.readAllFactsAtOnce();
+      context.runFor(100);
+
+      context.network.setSendDelay(1, 200 * MILLISECOND);
+      context.defineFact(context.findKey("total", 0), Key.ofEvidence("rate"), Key.ofFact(remote));
+      context.runFor(50);
+      context.writeChange(DELETE_RATE);
+      context.runFor(80);
+      assertThat(worker.hasJob()).as("the read has its response").isFalse();
+      context.network.setSendDelay(1, 0);
+      Job job = worker.takeJob();
       waitUntilSwept(context);
 
       assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
