@@ -11,3 +11,13 @@ parked, and then waits without a limit. There is no timeout if that input is the
 after this timeout, and no longer after its second rejected result.
 
 **Test.** `InputDeliveryTest.hangingFormerInputDelaysAFactForALimitedTime`.
+
+## A change during the wait
+
+**Found by** an independent tester (a model) of this fix. One write made an input hang, and a second switched its dependent to a fallback. The dependent kept waiting.
+
+**Cause.** Whether the function was certain to read the input was decided once, when the wait began.
+
+**Fix.** Any later change of the task's closure starts the timeout. **Cost.** If that change affected only the awaited input, the task runs once in vain after 10 to 20 s.
+
+**Test.** `InputDeliveryTest.hangingInputDelaysAFactForALimitedTimeAfterALaterChange`.

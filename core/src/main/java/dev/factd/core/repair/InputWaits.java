@@ -68,7 +68,23 @@ final class InputWaits {
     }
     missingInputs.forEach(input -> wait.addInput(input, task.readLevel, false));
     advanceWait(task);
-    if (!isCertain && task.state == Task.State.WAITING) {
+    task.isWaitCertain = isCertain;
+    if (!isCertain) {
+      startHintTimeout(task);
+    }
+  }
+
+  /** A key of the task's closure has changed, so it may no longer read the input that it awaits. */
+  void recordChange(Task task) {
+    if (task.isWaitCertain) {
+      task.isWaitCertain = false;
+      startHintTimeout(task);
+    }
+  }
+
+  private void startHintTimeout(Task task) {
+    InputWait wait = task.inputWait;
+    if (wait != null) {
       timers.addTimer(task, HINT_WATCH_DELAY_NANOS, () -> watchHint(task, wait.getBlocker()));
     }
   }

@@ -162,6 +162,7 @@ public final class ShardRepairs {
         starvedTasks.recordChange(task);
         tasks.dropStaleAttempt(task);
         tasks.recordChange(task, changedHash);
+        waits.recordChange(task);
         // Writes to the task's own cause are held instead.
         if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
           leases.preemptIfSuperseded(task);

@@ -79,6 +79,9 @@ final class Task implements Repair {
    */
   boolean hasReceivedInputs;
 
+  /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
+  boolean isWaitCertain;
+
   /** Identifies the timer of the next cycle probe, or is 0 while the WAITING task has none. */
   int probeTimerId;
 

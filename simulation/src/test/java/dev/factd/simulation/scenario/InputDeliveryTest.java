@@ -83,6 +83,31 @@ class InputDeliveryTest {
     }
   }
 
+  @SeededTest
+  void hangingInputDelaysAFactForALimitedTimeAfterALaterChange(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      String cost = context.findKey("cost", 0);
+      String quote = context.findKey("quote", 1);
+      Key mode = Key.ofEvidence("mode");
+      context.putEvidence("mode", 0);
+      context.defineFact(cost, Key.ofEvidence("rate"));
+      defineBranch(context, quote, new Program.Branch(mode, Key.ofFact(cost), mode));
+      ManualWorker costWorker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      ManualWorker quoteWorker = new ManualWorker(context, 0);
+      costWorker.commitJob(costWorker.takeJob());
+      quoteWorker.commitJob(quoteWorker.takeJob());
+      context.putEvidence("rate", 1);
+      assertThat(costWorker.takeJob().getKey()).isEqualTo(cost);
+      context.runFor(2_000);
+
+      context.putEvidence("mode", 1);
+      context.runFor(11_000);
+
+      assertThat(quoteWorker.hasJob()).isTrue();
+      assertThat(quoteWorker.commitJob(quoteWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
   private static TestCluster createCluster(long seed) {
     TestCluster context = new TestCluster(seed, 2);
     context.electLeader(SHARD_GROUP + 1, 0);
