@@ -26,6 +26,5 @@ UNKNOWN, FAILED fact takes at least 250 ms.
 `factIsDependentThroughTheSegmentOfAFailedRun`.
 
 **What a second tester (a model) found.** A pass skipped a fact that had been UNKNOWN and was FAILED again, although it had run in between. It now
-reads them all (`undeterminedFactCountsAsFailedOnceItHasFailedOnTheKey`). The tester also showed that the blocked waits above last for as long as a
-retired function's facts exist. That is open: the fix is to log each settled run's keys in the record, which doubles the writes of a storm of
-failures, and was not tried. `failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection` is expected to fail.
+reads them all (`undeterminedFactCountsAsFailedOnceItHasFailedOnTheKey`). The tester also showed that the blocked waits above lasted for as long as a
+retired function's facts existed. [A later fix](bug-waits-blocked-after-election.md) logs each failed run's keys.

@@ -2,11 +2,13 @@ package dev.factd.core.fact;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * uses an instance. The encoding is:
  *
  * <ol>
- *   <li>the flags: stale mark and withdrawn;
+ *   <li>the flags: stale mark, withdrawn and annotated;
  *   <li>the definition: key, function, parameters, revision;
  *   <li>the last commit: version, its distance from the value's version, depth, validated revision,
  *       value, listed closure, token;
  *   <li>the closure's function hashes as one {@link Dictionary} name, then their revisions;
  *   <li>the key revision of the fact;
  *   <li>the inputs: key, version and kind, and for a fact its key revision;
+ *   <li>if annotated, the {@link FactAnnotations}, then their length in 8 bytes;
  *   <li>if the value is withdrawn, the version of the withdrawal, in 8 bytes.
  * </ol>
  *
@@ -37,6 +40,7 @@ public final class FactRecord {
   static final int ABSENT_INPUT = 2;
   static final int STALE_MARK_FLAG = 1;
   private static final int WITHDRAWN_FLAG = 2;
+  private static final int ANNOTATED_FLAG = 4;
 
   /** Receives closure entries. Returning true ends the search. */
   private interface EntryPredicate {
@@ -94,11 +98,48 @@ public final class FactRecord {
 
   /** Withdraws any value, and replaces an earlier withdrawal. The result has a stale mark. */
   public FactRecord withWithdrawal(long withdrawalVersion) {
-    int length = bytes.length - (isWithdrawn() ? Long.BYTES : 0);
-    byte[] withdrawn =
-        new ByteWriter().writeRaw(bytes, 0, length).writeLong(withdrawalVersion).takeBytes();
-    withdrawn[0] = STALE_MARK_FLAG | WITHDRAWN_FLAG;
+    ByteWriter writer = new ByteWriter().writeRaw(bytes, 0, getWithdrawalOffset());
+    byte[] withdrawn = writer.writeLong(withdrawalVersion).takeBytes();
+    withdrawn[0] |= STALE_MARK_FLAG | WITHDRAWN_FLAG;
     return new FactRecord(hash, withdrawn, dictionary);
+  }
+
+  /** Replaces the annotations. The result has a stale mark. */
+  public FactRecord withAnnotations(FactAnnotations annotations) {
+    byte[] encoding = annotations.toByteArray();
+    ByteWriter writer = new ByteWriter().writeRaw(bytes, 0, getAnnotationsOffset());
+    if (encoding.length > 0) {
+      writer.writeRaw(encoding, 0, encoding.length).writeLong(encoding.length);
+    }
+    int withdrawalOffset = getWithdrawalOffset();
+    byte[] annotated =
+        writer.writeRaw(bytes, withdrawalOffset, bytes.length - withdrawalOffset).takeBytes();
+    annotated[0] &= ~ANNOTATED_FLAG;
+    annotated[0] |= (byte) (STALE_MARK_FLAG | (encoding.length > 0 ? ANNOTATED_FLAG : 0));
+    return new FactRecord(hash, annotated, dictionary);
+  }
+
+  public FactAnnotations getAnnotations() {
+    if ((bytes[0] & ANNOTATED_FLAG) == 0) {
+      return FactAnnotations.getDefaultInstance();
+    }
+    int offset = getAnnotationsOffset();
+    try {
+      return FactAnnotations.parseFrom(slice(offset, getWithdrawalOffset() - Long.BYTES - offset));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("invalid annotations of fact " + getKeyText(), exception);
+    }
+  }
+
+  private int getAnnotationsOffset() {
+    int lengthOffset = getWithdrawalOffset() - Long.BYTES;
+    return (bytes[0] & ANNOTATED_FLAG) == 0
+        ? getWithdrawalOffset()
+        : lengthOffset - (int) ByteReader.readLongAt(bytes, lengthOffset);
+  }
+
+  private int getWithdrawalOffset() {
+    return bytes.length - (isWithdrawn() ? Long.BYTES : 0);
   }
 
   /** Returns a copy with an empty value, for a holder that needs only the versions. */
@@ -176,7 +217,7 @@ public final class FactRecord {
 
   /** Returns the version of the last commit, or of its withdrawal. */
   public long getVersion() {
-    return isWithdrawn() ? ByteReader.readLongAt(bytes, bytes.length - Long.BYTES) : version;
+    return isWithdrawn() ? ByteReader.readLongAt(bytes, getWithdrawalOffset()) : version;
   }
 
   public long getCommitVersion() {

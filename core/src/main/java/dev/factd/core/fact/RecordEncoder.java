@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FactAnnotations.RunKeys;
 import dev.factd.protocol.Definition;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -59,7 +60,12 @@ public final class RecordEncoder {
     byte[] bytes = record.getBytes();
     writeDefinition(bytes[0] | FactRecord.STALE_MARK_FLAG, definition, revision);
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
-    return takeRecord(record.getHash());
+    FactRecord redefined = takeRecord(record.getHash());
+    // The new definition has had no run.
+    return record.isWithdrawn()
+        ? redefined.withAnnotations(
+            record.getAnnotations().toBuilder().setRunKeys(RunKeys.getDefaultInstance()).build())
+        : redefined;
   }
 
   public FactRecord commit(FactRecord record, Commit commit) {

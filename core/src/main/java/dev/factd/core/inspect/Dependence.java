@@ -1,8 +1,10 @@
 package dev.factd.core.inspect;
 
 /** Whether a fact depends on a set of keys. */
-enum Dependence {
+public enum Dependence {
   INDEPENDENT,
+  /** No commit or logged run has read the keys, but a run under an earlier leader may have. */
+  UNLOGGED,
   /** The leader lacks a part of what the fact's runs have read, or of what a write named. */
   UNKNOWN,
   DEPENDENT;

@@ -51,7 +51,7 @@ final class DependencyMatcher {
         || reads.inheritedKeyHashes().stream().anyMatch(isKeyHash::test)) {
       return Dependence.DEPENDENT;
     }
-    return (reads.isTruncated() || reads.isLost() ? Dependence.UNKNOWN : Dependence.INDEPENDENT)
+    return (reads.isTruncated() ? Dependence.UNKNOWN : reads.unlistedDependence())
         .or(runMatcher.matchClosure(reads.settledClosure()))
         .or(runMatcher.matchClosure(reads.laterClosure()));
   }

@@ -19,6 +19,7 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InspectionRequest;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardReply;
@@ -190,6 +191,7 @@ public final class FactInspector {
             (_, encoding) -> closureBuilder.addClosure(new Closure(encoding, 0)));
     Closure closure = closureBuilder.takeClosure();
     ByteReader versions = closure.readVersions();
+    FactAnnotations annotations = record.getAnnotations();
     List<VersionedKey> evidenceKeys = new ArrayList<>();
     for (int index = 0; index < closure.getEntryCount(); index++) {
       long entryHash = closure.getHash(index);
@@ -205,7 +207,9 @@ public final class FactInspector {
       if (kind == KeyHash.EVIDENCE) {
         evidenceKeys.add(VersionedKey.newBuilder().setKey(name).setVersion(publicVersion).build());
       }
-      long currentVersion = row == null ? 0 : row.version();
+      long sweptVersion =
+          entryHash == annotations.getSweptKeyHash() ? annotations.getSweptKeyVersion() : 0;
+      long currentVersion = row == null ? sweptVersion : row.version();
       boolean wasDropped =
           kind == KeyHash.EVIDENCE && row == null && publicVersion > 0 && record.hasStaleMark();
       if (currentVersion > usedVersion || wasDropped) {
@@ -264,7 +268,7 @@ public final class FactInspector {
       return 0;
     }
     LookupResult.Builder result =
-        log.isPending(hash)
+        log.hasPendingStatusChange(hash)
             ? LookupResult.newBuilder()
                 .setStatus(FactStatus.FACT_STATUS_STALE)
                 .setVersion(record.getVersion())

@@ -93,10 +93,7 @@ final class FactLister {
         && (request.getFunction().isEmpty() || request.getFunction().equals(record.getFunction()));
   }
 
-  /**
-   * A commit is the authority on a fact's dependencies. Only a fact that has none, and has had a
-   * settled run, is listed when the leader cannot tell.
-   */
+  /** A commit is the authority on the dependencies of a fact that has a value. */
   private Dependence matchDependent(DependencyMatcher matcher, FactRecord record) {
     Dependence dependence = matcher.matchFact(record);
     FactRecord latest = log.isPending(record.getHash()) ? log.getLatest(record.getHash()) : null;
@@ -104,7 +101,8 @@ final class FactLister {
       // The pending write has ended the task, and with it the record of its runs.
       dependence = dependence.or(matcher.matchFact(latest));
     }
-    return dependence == Dependence.UNKNOWN && (record.isCommitted() || !record.hasStaleMark())
+    return dependence == Dependence.UNLOGGED
+            || (dependence == Dependence.UNKNOWN && record.hasValue())
         ? Dependence.INDEPENDENT
         : dependence;
   }

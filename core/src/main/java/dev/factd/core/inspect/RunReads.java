@@ -1,6 +1,8 @@
 package dev.factd.core.inspect;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
@@ -11,12 +13,13 @@ import java.util.List;
  *
  * @param settledClosure what the last settled run read
  * @param requiredInputs the input facts that this run asked for and did not get
- * @param inheritedKeyHashes the keys that the first such input depends on
+ * @param inheritedKeyHashes the keys that the first such input depends on, or that an earlier
+ *     leader has logged
  * @param isTruncated whether {@code inheritedKeyHashes} lacks some of those keys, or the run asked
  *     for further inputs with that one
  * @param laterClosure what later runs read or asked for
- * @param isLost whether runs may have read keys that are missing here, under an earlier leader or
- *     beyond the size limit of {@code laterClosure}
+ * @param unlistedDependence the dependence on any key that is missing here: UNLOGGED or UNKNOWN
+ *     after runs under an earlier leader, and UNKNOWN beyond the size limit of {@code laterClosure}
  */
 public record RunReads(
     Closure settledClosure,
@@ -24,12 +27,23 @@ public record RunReads(
     List<Long> inheritedKeyHashes,
     boolean isTruncated,
     Closure laterClosure,
-    boolean isLost) {
-  public static final RunReads NONE = createEmpty(false);
-  public static final RunReads LOST = createEmpty(true);
+    Dependence unlistedDependence) {
+  public static final RunReads NONE = createFromKeys(List.of(), Dependence.INDEPENDENT);
+  private static final RunReads UNLOGGED = createFromKeys(List.of(), Dependence.UNLOGGED);
+  private static final RunReads LOST = createFromKeys(List.of(), Dependence.UNKNOWN);
 
-  private static RunReads createEmpty(boolean isLost) {
-    return new RunReads(Closure.EMPTY, LongSets.EMPTY_SET, List.of(), false, Closure.EMPTY, isLost);
+  /** Returns what a new leader knows of a fact without a value. */
+  public static RunReads readFromRecord(FactRecord record) {
+    FactAnnotations annotations = record.getAnnotations();
+    if (annotations.hasRunKeys()) {
+      return createFromKeys(annotations.getRunKeys().getHashesList(), Dependence.UNLOGGED);
+    }
+    return record.hasStaleMark() ? LOST : UNLOGGED;
+  }
+
+  private static RunReads createFromKeys(List<Long> keyHashes, Dependence unlistedDependence) {
+    return new RunReads(
+        Closure.EMPTY, LongSets.EMPTY_SET, keyHashes, false, Closure.EMPTY, unlistedDependence);
   }
 
   public RunReads withLaterClosure(Closure closure, boolean areReadsLost) {
@@ -39,6 +53,6 @@ public record RunReads(
         inheritedKeyHashes,
         isTruncated,
         closure,
-        isLost || areReadsLost);
+        areReadsLost ? Dependence.UNKNOWN : unlistedDependence);
   }
 }

@@ -179,12 +179,13 @@ final class WriteProgress {
       return Dependence.INDEPENDENT;
     }
     Dependence dependence = keys.matchUnrepairedFact(record);
-    // Such a fact has no result that could depend on a key, and none is on its way.
-    boolean cannotStart =
-        !record.isCommitted()
-            && !record.hasStaleMark()
-            && repair.state() == RepairState.REPAIR_STATE_NO_WORKER;
-    return dependence == Dependence.UNKNOWN && cannotStart ? Dependence.INDEPENDENT : dependence;
+    if (dependence != Dependence.UNLOGGED) {
+      return dependence;
+    }
+    // Only another run can show what the unlogged ones have read.
+    return repair.state() == RepairState.REPAIR_STATE_NO_WORKER
+        ? Dependence.INDEPENDENT
+        : Dependence.UNKNOWN;
   }
 
   private void finishPass() {

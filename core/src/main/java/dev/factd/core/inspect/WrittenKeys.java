@@ -52,10 +52,10 @@ final class WrittenKeys {
       return dependence;
     }
     // A sweep replaces the row of a deleted, redefined or invalidated fact by stale marks.
-    return dependence.or(
-        record.hasValue()
-            ? (record.hasStaleMark() ? Dependence.DEPENDENT : Dependence.INDEPENDENT)
-            : Dependence.UNKNOWN);
+    if (record.hasValue()) {
+      return record.hasStaleMark() ? Dependence.DEPENDENT : dependence;
+    }
+    return dependence.or(record.hasStaleMark() ? Dependence.UNKNOWN : Dependence.UNLOGGED);
   }
 
   /** Without the write's keys, every key that has been written since counts. */

@@ -5,6 +5,7 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.protocol.Notice;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,7 +59,7 @@ public final class LeaderLog {
   }
 
   /** The last write of a fact. A null record is a delete. */
-  private record PendingWrite(@Nullable FactRecord record, Batch batch) {}
+  private record PendingWrite(@Nullable FactRecord record, Batch batch, boolean changesStatus) {}
 
   private final long term;
   private final TermLoop loop;
@@ -122,6 +123,12 @@ public final class LeaderLog {
     return pendingWrites.containsKey(hash);
   }
 
+  /** Like {@link #isPending}, but false if only {@link #writeAnnotations} is pending. */
+  public boolean hasPendingStatusChange(long hash) {
+    PendingWrite pending = pendingWrites.get(hash);
+    return pending != null && pending.changesStatus();
+  }
+
   public int getPendingCount() {
     return pendingWrites.size();
   }
@@ -146,6 +153,20 @@ public final class LeaderLog {
 
   /** Writes a fact, with the notice for its new version if it has one, in the same entry. */
   public void writeFact(long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
+    writeRecord(hash, record, notice, true);
+  }
+
+  /** Replaces the annotations of {@code latest}, which must be stale, and gives it a stale mark. */
+  public void writeAnnotations(FactRecord latest, FactAnnotations annotations) {
+    long hash = latest.getHash();
+    writeRecord(hash, latest.withAnnotations(annotations), null, hasPendingStatusChange(hash));
+  }
+
+  private void writeRecord(
+      long hash,
+      @Nullable FactRecord record,
+      Notice.@Nullable Builder notice,
+      boolean changesStatus) {
     if (record == null) {
       openEntry().deleteFact(hash);
     } else {
@@ -155,7 +176,7 @@ public final class LeaderLog {
       notices.addNotice(notice, record);
     }
     openBatch.hashes.add(hash);
-    pendingWrites.put(hash, new PendingWrite(record, openBatch));
+    pendingWrites.put(hash, new PendingWrite(record, openBatch, changesStatus));
     if (listener.isAwaited(hash)) {
       expediteEntry();
     }

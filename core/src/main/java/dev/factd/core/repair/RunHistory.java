@@ -5,10 +5,15 @@ import com.google.common.collect.Interners;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.inspect.Dependence;
 import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import dev.factd.protocol.Limits;
@@ -24,16 +29,19 @@ import java.util.List;
  */
 final class RunHistory {
   private static final int MAX_INHERITED_KEY_COUNT = 256;
+  private static final int MAX_LOGGED_KEY_COUNT = 64;
   private static final int MAX_LATER_CLOSURE_SIZE = 2 * Limits.MAX_DIRECT_INPUT_COUNT;
 
   private final LeaderTerm term;
+  private final MemoryAdmission admission;
   private final Long2ObjectOpenHashMap<RunReads> readsByHash = new Long2ObjectOpenHashMap<>();
   // All readers of one failed input share its list.
   private final Interner<List<Long>> keyLists = Interners.newWeakInterner();
   private final ClosureBuilder builder = new ClosureBuilder();
 
-  RunHistory(LeaderTerm term) {
+  RunHistory(LeaderTerm term, MemoryAdmission admission) {
     this.term = term;
+    this.admission = admission;
     readsByHash.defaultReturnValue(RunReads.NONE);
   }
 
@@ -54,7 +62,7 @@ final class RunHistory {
   /** Call for the task of a definition that this leader did not write. */
   void addInheritedFact(FactRecord record) {
     if (!record.hasValue()) {
-      readsByHash.put(record.getHash(), RunReads.LOST);
+      readsByHash.put(record.getHash(), RunReads.readFromRecord(record));
     }
   }
 
@@ -96,7 +104,7 @@ final class RunHistory {
     return reads.withLaterClosure(isTooLarge ? Closure.EMPTY : closure, isTooLarge);
   }
 
-  /** If the failure is an input's, {@link #recordBlockedRun} follows. */
+  /** Call after the withdrawal. If the failure is an input's, {@link #recordBlockedRun} follows. */
   void recordFailure(Task task, Attempt attempt) {
     RunReads previous = readsByHash.get(task.hash);
     boolean hasInput = !attempt.requiredInputs.isEmpty();
@@ -105,16 +113,16 @@ final class RunHistory {
         attempt,
         hasInput ? previous.inheritedKeyHashes() : List.of(),
         hasInput && previous.isTruncated());
-    logSettledRun(task);
+    if (!hasInput || attempt.cycleFailure != null) {
+      logSettledRun(task, true);
+    }
   }
 
   /** Returns whether the keys that the fact passes on to its own readers may have changed. */
   boolean recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
     RunReads previous = readsByHash.get(task.hash);
     recordSettledRun(task, attempt, blocker.getReadKeyHashes(), blocker.areReadKeysTruncated());
-    if (blocker.getStatus() == InputStatus.INPUT_STATUS_UNDEFINED) {
-      logSettledRun(task);
-    }
+    logSettledRun(task, blocker.getStatus() != InputStatus.INPUT_STATUS_BLOCKED);
     return !previous.equals(readsByHash.get(task.hash));
   }
 
@@ -128,16 +136,44 @@ final class RunHistory {
             keyLists.intern(inheritedKeyHashes),
             isTruncated || attempt.isBatchRead || attempt.areInputsOmitted,
             Closure.EMPTY,
-            false));
+            Dependence.INDEPENDENT));
   }
 
-  /** Logs that a fact without a commit has had a settled run, which tells later leaders. */
-  private void logSettledRun(Task task) {
+  /**
+   * Logs the run's keys for later leaders, if they have changed. A fact that has only ever waited
+   * for blocked inputs is not logged, because every fact does so in a load without workers.
+   */
+  private void logSettledRun(Task task, boolean hasFailedOrLacksInput) {
     FactRecord record = term.log().getLatest(task.hash);
-    if (record != null && !record.isCommitted() && !record.hasStaleMark()) {
-      term.log().writeFact(task.hash, record.withStaleMark(), null);
+    if (record == null || record.hasValue() || !(hasFailedOrLacksInput || record.hasStaleMark())) {
+      return;
+    }
+    RunReads reads = readsByHash.get(task.hash);
+    FactAnnotations logged = record.getAnnotations();
+    FactAnnotations.Builder next = logged.toBuilder().clearRunKeys();
+    LongSet keyHashes = new LongOpenHashSet();
+    if (!reads.isTruncated()
+        && addSettledRun(reads, keyHashes)
+        && keyHashes.size() <= MAX_LOGGED_KEY_COUNT
+        && tryReserveKeys(keyHashes.size() - logged.getRunKeys().getHashesCount())) {
+      next.getRunKeysBuilder().addAllHashes(keyHashes.longStream().sorted().boxed().toList());
+    }
+    if (!record.hasStaleMark() || !next.build().equals(logged)) {
+      term.log().writeAnnotations(record, next.build());
       task.record = null;
     }
+  }
+
+  private boolean tryReserveKeys(int addedKeyCount) {
+    if (addedKeyCount <= 0) {
+      return true;
+    }
+    MemorySize size = MemorySize.ofRecord((long) addedKeyCount * Long.BYTES);
+    if (admission.tryReserve(size, MemoryLevel.NEW_DATA) != null) {
+      return false;
+    }
+    admission.endStep(size);
+    return true;
   }
 
   /**
@@ -146,9 +182,8 @@ final class RunHistory {
    */
   void describeReads(FactRecord record, InputUpdate.Builder update) {
     RunReads reads = readsByHash.get(record.getHash());
-    LongSet keyHashes = new LongOpenHashSet(reads.inheritedKeyHashes());
-    keyHashes.addAll(reads.requiredInputs());
-    boolean hasAllSegments = addClosure(reads.settledClosure(), keyHashes);
+    LongSet keyHashes = new LongOpenHashSet();
+    boolean hasAllSegments = addSettledRun(reads, keyHashes);
     if (update.getStatus() == InputStatus.INPUT_STATUS_BLOCKED) {
       hasAllSegments &= addClosure(reads.laterClosure(), keyHashes);
       hasAllSegments &=
@@ -162,9 +197,16 @@ final class RunHistory {
         .forEach(update::addReadKeyHashes);
     update.setAreReadKeysTruncated(
         reads.isTruncated()
-            || reads.isLost()
+            || reads.unlistedDependence() != Dependence.INDEPENDENT
             || !hasAllSegments
             || keyHashes.size() > MAX_INHERITED_KEY_COUNT);
+  }
+
+  /** See {@link #addClosure}. */
+  private boolean addSettledRun(RunReads reads, LongSet keyHashes) {
+    keyHashes.addAll(reads.inheritedKeyHashes());
+    keyHashes.addAll(reads.requiredInputs());
+    return addClosure(reads.settledClosure(), keyHashes);
   }
 
   /**

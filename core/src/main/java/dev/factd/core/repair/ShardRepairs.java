@@ -69,7 +69,7 @@ public final class ShardRepairs {
     index = new DependencyIndex(term);
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
-    runs = new RunHistory(term);
+    runs = new RunHistory(term, host.getMemoryAdmission());
     tasks =
         new TaskTable(
             term, causes, queue, workers, index, runs, host.getMemoryAdmission(), callbacks);
@@ -380,7 +380,7 @@ public final class ShardRepairs {
   public RunReads getRunReads(FactRecord record) {
     Task task = tasks.get(record.getHash());
     if (task == null) {
-      return finder.isScanning() ? RunReads.LOST : RunReads.NONE;
+      return finder.isScanning() ? RunReads.readFromRecord(record) : RunReads.NONE;
     }
     return task.state == Task.State.LEASED
         ? runs.getReads(leases.getLease(task))

@@ -6,7 +6,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
-import dev.factd.core.table.ByteReader;
+import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -60,12 +60,13 @@ final class Sweeper {
       return;
     }
     isRunning = true;
+    TombstoneFinder tombstones = new TombstoneFinder(term.evidence(), term.store().getSegments());
     for (ActiveLease lease : leases.copyAll()) {
       lease.addResolvedInputsTo(closureBuilder);
-      lease.isSuperseded |= isAffected(closureBuilder.takeClosure());
+      lease.isSuperseded |= isAffected(closureBuilder.takeClosure(), tombstones);
     }
     LongArrayList hashes = tasks.copyHashes();
-    checkSegments(0, () -> markFacts(hashes, revision));
+    checkSegments(0, () -> markFacts(hashes, tombstones, revision));
   }
 
   /**
@@ -95,7 +96,7 @@ final class Sweeper {
             : intervalMillis);
   }
 
-  private void markFacts(LongArrayList hashes, long revision) {
+  private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, long revision) {
     for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
       Task task = tasks.get(hash);
@@ -103,13 +104,8 @@ final class Sweeper {
         tasks.dropStaleAttempt(task);
       }
       FactRecord record = term.log().getLatest(hash);
-      if (record != null
-          && !record.hasStaleMark()
-          && isAffected(closureBuilder.expandClosure(record))) {
-        term.log().writeFact(hash, record.withStaleMark(), null);
-        if (task != null) {
-          task.record = null;
-        }
+      if (record != null && markRecord(record, tombstones) && task != null) {
+        task.record = null;
       }
     }
     if (hashes.isEmpty()) {
@@ -117,19 +113,32 @@ final class Sweeper {
       term.log().afterApplied(() -> isRunning = false, () -> {});
     } else {
       term.log()
-          .afterApplied(() -> term.loop().execute(() -> markFacts(hashes, revision)), () -> {});
+          .afterApplied(
+              () -> term.loop().execute(() -> markFacts(hashes, tombstones, revision)), () -> {});
     }
   }
 
+  /** Returns whether it wrote the record. The first tombstone is kept for explanations. */
+  private boolean markRecord(FactRecord record, TombstoneFinder tombstones) {
+    if (record.getAnnotations().getSweptKeyHash() != 0) {
+      return false;
+    }
+    Closure closure = closureBuilder.expandClosure(record);
+    FactAnnotations.Builder annotations = record.getAnnotations().toBuilder();
+    long keyHash = tombstones.findInClosure(closure);
+    if (keyHash != 0) {
+      annotations.setSweptKeyHash(keyHash).setSweptKeyVersion(term.evidence().getVersion(keyHash));
+    } else if (record.hasStaleMark() || !isAffected(closure, tombstones)) {
+      return false;
+    }
+    term.log().writeAnnotations(record, annotations.build());
+    return true;
+  }
+
   /** Whether the closure is stale, and might not look stale without the tombstones. */
-  private boolean isAffected(Closure closure) {
-    ByteReader versions = closure.readVersions();
-    for (int index = 0; index < closure.getEntryCount(); index++) {
-      long hash = closure.getHash(index);
-      if (term.evidence().getVersion(hash) > Closure.decodeVersion(versions.readVarint())
-          && term.evidence().isTombstone(hash)) {
-        return true;
-      }
+  private boolean isAffected(Closure closure, TombstoneFinder tombstones) {
+    if (tombstones.findInEntries(closure) != 0) {
+      return true;
     }
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       if (!term.store().getSegments().isSegmentCurrent(closure.getSegmentId(index))) {

@@ -383,8 +383,8 @@ final class TaskTable implements InputPublisher.Repairs {
     if (!Objects.equals(previous, attempt.failure)) {
       task.function.addFailedCount((failure == null ? 0 : 1) - (previous == null ? 0 : 1));
       if (failure != null) {
-        runs.recordFailure(task, attempt);
         withdrawValue(task, attempt);
+        runs.recordFailure(task, attempt);
       }
       listener.onStatusChange(task.hash);
     }

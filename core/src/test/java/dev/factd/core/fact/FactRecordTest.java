@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,6 +26,23 @@ class FactRecordTest {
   private static final long HASH = KeyHash.of(KeyHash.FACT, "quote/1");
 
   private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, _ -> {});
+
+  @Property(tries = 200, seed = "1")
+  void annotationsAndWithdrawalAreIndependent(@ForAll List<Long> keyHashes) {
+    FactAnnotations.Builder builder = FactAnnotations.newBuilder().setSweptKeyHash(3);
+    builder.getRunKeysBuilder().addAllHashes(keyHashes);
+    FactAnnotations annotations = builder.build();
+    FactRecord plain = encoder.create(HASH, Definition.newBuilder().setKey("quote/1").build(), 6);
+
+    FactRecord record = plain.withAnnotations(annotations).withWithdrawal(8).withWithdrawal(9);
+
+    assertThat(record.getAnnotations()).isEqualTo(annotations);
+    assertThat(record.getVersion()).isEqualTo(9);
+    assertThat(plain.withWithdrawal(9).withAnnotations(annotations).getBytes())
+        .isEqualTo(record.getBytes());
+    assertThat(record.withAnnotations(FactAnnotations.getDefaultInstance()).getBytes())
+        .isEqualTo(plain.withWithdrawal(9).getBytes());
+  }
 
   @Property(tries = 5000, seed = "1")
   void commitSurvivesEncodingAndRedefinition(

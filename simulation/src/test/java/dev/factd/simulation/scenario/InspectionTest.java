@@ -8,7 +8,6 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -27,12 +26,11 @@ import dev.factd.protocol.StaleCause;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Waits for the repairs of one write, listings, and the causes that {@code explain} reports. */
 class InspectionTest {
@@ -147,21 +145,26 @@ class InspectionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A sweep drops the row of a deleted fact, and the stale mark names no key",
-      withExceptions = OpenBugException.class)
-  void explainNamesADeletedInputAfterASweep() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void explainNamesADeletedInputAfterASweep(int otherInputCount) {
     try (TestCluster context = new TestCluster(1, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
       context.defineFact("price");
-      context.defineFact("quote", Key.ofFact("price"));
+      context.defineFact("cost");
+      context.defineFact(
+          "quote",
+          Stream.concat(
+                  Stream.of(Key.ofFact("cost"), Key.ofFact("price")),
+                  IntStream.range(0, otherInputCount)
+                      .mapToObj(index -> Key.ofEvidence("fee" + index)))
+              .toArray(Key[]::new));
       context.startWorker();
       context.waitUntilValid("quote");
       context.deleteFact("price");
       context.runFor(10_000);
 
       List<StaleCause> causes = context.explainFact("quote").getStaleCausesList();
-      assertBugIsFixed(() -> assertThat(causes).extracting(StaleCause::getKey).contains("price"));
+      assertThat(causes).extracting(StaleCause::getKey).containsExactly("price");
     }
   }
 

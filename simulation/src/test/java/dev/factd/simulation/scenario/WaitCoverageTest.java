@@ -12,7 +12,6 @@ import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -24,12 +23,10 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which facts a wait covers, and which facts are listed as the dependents of a key. */
 class WaitCoverageTest {
@@ -198,8 +195,17 @@ class WaitCoverageTest {
 
   @SeededTest
   void newLeaderWaitsForFactsWhoseReadsItLacks(long seed) {
+    checkWaitOnNewLeader(seed, 100, true);
+  }
+
+  @SeededTest
+  void newLeaderWaitsForFactsWhoseLoggedRunsReadTheKey(long seed) {
+    checkWaitOnNewLeader(seed, 0, false);
+  }
+
+  private static void checkWaitOnNewLeader(long seed, int extraCount, boolean isUnknown) {
     try (TestCluster context = new TestCluster(seed)) {
-      failBasket(context, createFailingProgram(RATE, 0));
+      failBasket(context, createFailingProgram(RATE, extraCount));
       deployWorkerVersion(context, UNUSED_VERSION);
       context.defineFact("orphan", new Program("missing", List.of(), 10, 1));
       context.cluster.crashNode(SHARD_LEADER);
@@ -208,7 +214,7 @@ class WaitCoverageTest {
 
       assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "rate")).getFactsList())
           .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
-          .containsExactlyInAnyOrder(tuple("price", true), tuple("basket", true));
+          .containsExactlyInAnyOrder(tuple("price", isUnknown), tuple("basket", isUnknown));
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(2);
       context.functionVersions.put(FUNCTION, 1);
       assertThat(waitForRepairs(context, revision, 30_000)).isEqualTo(DONE);
@@ -293,27 +299,59 @@ class WaitCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new leader lacks what the fact's runs read, and no worker can show it again",
-      withExceptions = OpenBugException.class)
   void failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection() {
     try (TestCluster context = new TestCluster(1)) {
       failBasket(context, createFailingProgram(RATE, 0));
-      deployWorkerVersion(context, UNUSED_VERSION);
-      context.cluster.crashNode(SHARD_LEADER);
-      context.runFor(5_000);
-      context.cluster.startNode(SHARD_LEADER);
+      replaceLeaderWithoutWorker(context);
 
-      RepairProgress progress =
-          waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000);
-      assertBugIsFixed(() -> assertThat(progress).isEqualTo(DONE));
+      assertThat(waitForPut(context, "other")).isEqualTo(DONE);
     }
   }
 
+  @SeededTest
+  void newLeaderKnowsTheLastFailedRunOfAWithdrawnFact(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<Program.Step> steps =
+          List.of(
+              new Program.FailIf(RATE, INVALID_VALUE),
+              new Program.FailIf(Key.ofEvidence("vat"), INVALID_VALUE));
+      context.defineFact("quote");
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.putEvidence("rate", INVALID_VALUE);
+      context.putEvidence("vat", INVALID_VALUE);
+      context.writeChange(createRedefinition(context, "quote", new Program(FUNCTION, steps, 9, 1)));
+      context.waitForStatus("quote", FACT_STATUS_FAILED);
+      // Only the second failed run reads vat.
+      context.putEvidence("rate", 1);
+      context.runFor(5_000);
+      replaceLeaderWithoutWorker(context);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "vat")).containsExactly("quote");
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "other")).isEmpty();
+      assertThat(waitForPut(context, "vat")).isEqualTo(ONE_STALE);
+      assertThat(waitForPut(context, "other")).isEqualTo(DONE);
+
+      context.writeChange(createRedefinition(context, "quote", createFailingProgram(RATE, 0)));
+      replaceLeaderWithoutWorker(context);
+
+      assertThat(waitForPut(context, "vat")).isEqualTo(DONE);
+    }
+  }
+
+  private static void replaceLeaderWithoutWorker(TestCluster context) {
+    deployWorkerVersion(context, UNUSED_VERSION);
+    context.cluster.crashNode(SHARD_LEADER);
+    context.runFor(5_000);
+    context.cluster.startNode(SHARD_LEADER);
+    context.runFor(10_000);
+  }
+
+  private static RepairProgress waitForPut(TestCluster context, String key) {
+    return waitForRepairs(context, context.putEvidence(key, 1).getRevision(), 2_000);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A listing takes a withdrawn fact of unknown dependence for independent",
-      withExceptions = OpenBugException.class)
   void withdrawnFactIsListedBehindANewFailedInputWithManyKeys() {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("rate", INVALID_VALUE);
@@ -330,7 +368,7 @@ class WaitCoverageTest {
           IntStream.range(0, 10)
               .mapToObj(index -> listDependents(context, KEY_KIND_EVIDENCE, "fee" + index))
               .toList();
-      assertBugIsFixed(() -> assertThat(listings).allMatch(keys -> keys.contains("quote")));
+      assertThat(listings).allMatch(keys -> keys.contains("quote"));
     }
   }
 

@@ -217,7 +217,7 @@ public final class InputPublisher {
     // A message promises that its records were current at its revision, so that is read first.
     long revision = term.evidence().getRevision();
     FactRecord record = term.store().get(hash);
-    boolean isPending = term.log().isPending(hash);
+    boolean isPending = term.log().hasPendingStatusChange(hash);
     ByteString copy =
         !isPending && record != null && term.store().isCurrent(record) && !term.store().lacksSweep()
             ? UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes())
