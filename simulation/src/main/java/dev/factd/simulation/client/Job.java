@@ -7,6 +7,7 @@ import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkerHello;
 import dev.factd.simulation.model.Catalog;
@@ -75,15 +76,23 @@ public final class Job {
     return null;
   }
 
+  public RunStart createRunStart() {
+    return RunStart.newBuilder().setShard(id.shard).setTerm(id.term).setCounter(id.counter).build();
+  }
+
+  /** Asks whether the run may start. */
+  public WorkRequest createConfirmationRequest() {
+    return WorkRequest.newBuilder().addReads(createReadBuilder()).build();
+  }
+
+  private ReadRequest.Builder createReadBuilder() {
+    return ReadRequest.newBuilder().setShard(id.shard).setTerm(id.term).setCounter(id.counter);
+  }
+
   /** Asks for {@code key}, and for the evidence of the unconditional reads that follow it. */
   public WorkRequest createReadRequest(Key key) {
     ReadRequest.Builder read =
-        ReadRequest.newBuilder()
-            .setShard(id.shard)
-            .setTerm(id.term)
-            .setCounter(id.counter)
-            .addKeys(key.toInputKey())
-            .addAllUnreadIndexes(getUnreadIndexes());
+        createReadBuilder().addKeys(key.toInputKey()).addAllUnreadIndexes(getUnreadIndexes());
     List<Key> knownKeys =
         inputs.stream().map(input -> new Key(input.getKind(), input.getKey())).toList();
     program.steps().stream()

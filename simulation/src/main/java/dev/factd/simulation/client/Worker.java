@@ -32,6 +32,7 @@ public final class Worker {
    *
    * @param functionVersions the deployed versions; the worker reconnects after they change
    * @param declaresSlots whether {@code capacity} is its slot_count or its capacity_per_shard
+   * @param reportsStarts whether it reports and confirms the starts of its runs
    */
   public record Settings(
       String name,
@@ -39,13 +40,16 @@ public final class Worker {
       int leaseMillis,
       int timeoutMillis,
       int capacity,
-      boolean declaresSlots) {
+      boolean declaresSlots,
+      boolean hasIndependentHeartbeats,
+      boolean reportsStarts) {
     public WorkRequest createHelloRequest() {
       WorkerHello.Builder hello =
           WorkerHello.newBuilder()
               .setWorkerName(name)
               .setLeaseMs(leaseMillis)
-              .setHasIndependentHeartbeats(true);
+              .setHasIndependentHeartbeats(hasIndependentHeartbeats)
+              .setReportsStarts(reportsStarts);
       functionVersions.forEach(
           (function, version) ->
               hello.addFunctions(
@@ -132,6 +136,7 @@ public final class Worker {
     final WorkerHello hello;
     final ClientStream<WorkRequest, WorkResponse> stream;
     final Map<Job.Id, Job> jobs = new HashMap<>();
+    private final List<Job> jobsWithUnreportedStart = new ArrayList<>();
 
     Connection(int nodeId) {
       WorkRequest helloRequest = settings.createHelloRequest();
@@ -148,10 +153,12 @@ public final class Worker {
 
     void sendRequest(WorkRequest request) {
       int heldCount = connections.stream().mapToInt(connection -> connection.jobs.size()).sum();
-      stream.sendRequest(
-          settings.declaresSlots
-              ? request.toBuilder().setHeldLeaseCount(heldCount).build()
-              : request);
+      WorkRequest.Builder builder = request.toBuilder();
+      jobsWithUnreportedStart.stream()
+          .filter(job -> jobs.containsKey(job.getId()))
+          .forEach(job -> builder.addStarts(job.createRunStart()));
+      jobsWithUnreportedStart.clear();
+      stream.sendRequest(builder.setHeldLeaseCount(settings.declaresSlots ? heldCount : 0).build());
     }
 
     private void handleResponse(WorkResponse response) {
@@ -159,7 +166,12 @@ public final class Worker {
         for (Lease lease : batch.getLeasesList()) {
           Job job = new Job(batch, lease, hello, catalog);
           jobs.put(job.getId(), job);
-          continueJob(job);
+          if (settings.reportsStarts && drawFault()) {
+            // The lease waits in the worker's queue.
+            loop.schedule(drawLongDelayNanos(), () -> startJob(job));
+          } else {
+            startJob(job);
+          }
         }
       }
       for (ReadResponse read : response.getReadsList()) {
@@ -170,6 +182,17 @@ public final class Worker {
         } else if (job != null) {
           jobs.remove(job.getId());
         }
+      }
+    }
+
+    private void startJob(Job job) {
+      if (settings.reportsStarts) {
+        jobsWithUnreportedStart.add(job);
+      }
+      if (job.needsStartConfirmation()) {
+        sendRequest(job.createConfirmationRequest());
+      } else {
+        continueJob(job);
       }
     }
 

@@ -141,6 +141,8 @@ public final class Workload {
                 scheduler.drawElement(List.of(250, 250, 1_000, 10_000)),
                 scheduler.drawElement(List.of(1_000, 300_000)),
                 scheduler.drawElement(List.of(1, 4, 64)),
+                random.nextBoolean(),
+                random.nextBoolean(),
                 random.nextBoolean()));
     workers.add(worker);
     worker.setFaultProbability(isActive ? scheduler.drawElement(List.of(0.0, 0.02, 0.15)) : 0);

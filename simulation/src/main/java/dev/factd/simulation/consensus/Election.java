@@ -3,14 +3,22 @@ package dev.factd.simulation.consensus;
 import dev.factd.consensus.LogPosition;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** One replica's campaigns and votes. */
+/**
+ * One replica's campaigns and votes. The production library precedes every campaign with a
+ * pre-vote. This replica does so only after several failed campaigns, so that it disrupts more
+ * leaders, and a fast clock still cannot keep the term above that of the only possible winner.
+ */
 final class Election {
+  private static final int MAX_CAMPAIGNS_WITHOUT_PRE_VOTE = 5;
+
   private final Replica replica;
   private final int nodeId;
   private final RaftLog log;
   private final Set<Integer> votes = new HashSet<>();
   private long deadlineNanos;
+  private int campaignsSinceLeaderCount;
 
   Election(Replica replica) {
     this.replica = replica;
@@ -26,15 +34,66 @@ final class Election {
   }
 
   void campaignIfDue() {
-    if (replica.loop.getNanoTime() - deadlineNanos >= 0) {
+    if (replica.loop.getNanoTime() - deadlineNanos < 0) {
+      return;
+    }
+    if (campaignsSinceLeaderCount < MAX_CAMPAIGNS_WITHOUT_PRE_VOTE) {
+      campaign();
+    } else if (mayCampaign()) {
+      requestPreVotes();
+    }
+  }
+
+  /** Call it when this replica has received a request of the current leader. */
+  void recordLeaderContact() {
+    campaignsSinceLeaderCount = 0;
+    resetDeadline();
+  }
+
+  private boolean mayCampaign() {
+    return !replica.isLeader() && replica.rejoin.isRestored() && replica.isVoter();
+  }
+
+  private void requestPreVotes() {
+    long term = log.term + 1;
+    LogPosition lastPosition = log.getLastPosition();
+    Set<Integer> preVotes = new HashSet<>();
+    replica.becomeFollower();
+    resetDeadline();
+    sendToOtherVoters(
+        peer -> {
+          boolean isGranted =
+              term >= peer.log.term
+                  && peer.rejoin.mayVote(nodeId, term, lastPosition)
+                  && lastPosition.isAtLeast(peer.election.findRequiredPosition());
+          long peerTerm = peer.log.term;
+          peer.sendMessage(
+              nodeId,
+              candidate -> {
+                if (isGranted && candidate.election.equals(this)) {
+                  handlePreVote(preVotes, peer.getNodeId(), term);
+                } else if (peerTerm > term) {
+                  candidate.adoptTerm(peerTerm);
+                }
+              });
+        });
+    handlePreVote(preVotes, nodeId, term);
+  }
+
+  private void handlePreVote(Set<Integer> preVotes, int voterId, long term) {
+    if (term == log.term + 1
+        && campaignsSinceLeaderCount > 0
+        && preVotes.add(voterId)
+        && isMajority(preVotes)) {
       campaign();
     }
   }
 
   void campaign() {
-    if (replica.isLeader() || !replica.rejoin.isRestored() || !replica.isVoter()) {
+    if (!mayCampaign()) {
       return;
     }
+    campaignsSinceLeaderCount++;
     long term = log.term + 1;
     LogPosition lastPosition = log.getLastPosition();
     replica.adoptTerm(term);
@@ -42,13 +101,21 @@ final class Election {
     log.votedFor = nodeId;
     resetDeadline();
     votes.clear();
+    sendToOtherVoters(peer -> peer.election.handleVoteRequest(nodeId, term, lastPosition));
+    handleVote(nodeId, term);
+  }
+
+  private void sendToOtherVoters(Consumer<Replica> handler) {
     for (int voter : log.getLastMembership().listAllVoters()) {
       if (voter != nodeId) {
-        replica.sendMessage(
-            voter, peer -> peer.election.handleVoteRequest(nodeId, term, lastPosition));
+        replica.sendMessage(voter, handler);
       }
     }
-    handleVote(nodeId, term);
+  }
+
+  private boolean isMajority(Set<Integer> voterIds) {
+    return log.getLastMembership().listVoterSets().stream()
+        .allMatch(voters -> voters.stream().filter(voterIds::contains).count() > voters.size() / 2);
   }
 
   private void handleVoteRequest(int candidateId, long term, LogPosition lastPosition) {
@@ -65,12 +132,6 @@ final class Election {
       resetDeadline();
       replica.sendMessage(candidateId, peer -> peer.election.handleVote(nodeId, term));
     } else {
-      if (!log.getLastPosition().isAtLeast(lastPosition)) {
-        // The library has pre-votes. Without them, a fast clock would always keep this replica's
-        // term ahead of the only candidate that can win.
-        deadlineNanos =
-            replica.loop.getNanoTime() + 4 * replica.consensus.settings.electionTimeoutNanos();
-      }
       long currentTerm = log.term;
       replica.sendMessage(candidateId, peer -> peer.adoptTerm(currentTerm));
     }
@@ -96,12 +157,11 @@ final class Election {
     if (replica.role == Replica.Role.CANDIDATE
         && term == log.term
         && votes.add(voterId)
-        && log.getLastMembership().listVoterSets().stream()
-            .allMatch(
-                voters -> voters.stream().filter(votes::contains).count() > voters.size() / 2)) {
+        && isMajority(votes)) {
       replica.trace("leads in term " + term);
       replica.consensus.checkLeader(replica.getGroupId(), term, nodeId);
       replica.role = Replica.Role.LEADER;
+      campaignsSinceLeaderCount = 0;
       replica.replicator.startTerm();
     }
   }

@@ -35,7 +35,7 @@ final class Follower {
       return;
     }
     replica.becomeFollower();
-    replica.election.resetDeadline();
+    replica.election.recordLeaderContact();
     if (request.snapshot != null && !log.containsPosition(request.previous)) {
       replica.trace("installs the snapshot at " + request.previous);
       log.putSnapshot(request.snapshot);

@@ -34,6 +34,9 @@ final class WorkRecorder {
   /** Covers the time that an unpaused node needs to pass a message between its loops. */
   private static final long PROCESSING_MARGIN_NANOS = 20 * MILLISECOND;
 
+  /** The time that the worker protocol adds to the timeout of a lease without a start. */
+  private static final long MAX_QUEUED_MILLIS = 300_000;
+
   private record OpenLease(Grant grant, long timeoutMillis) {}
 
   private final NodeProbe probe;
@@ -82,17 +85,20 @@ final class WorkRecorder {
     for (OpenLease lease : openLeases) {
       if (hasElapsed(Math.max(lease.grant.timeNanos, lastRequestNanos), hello.getLeaseMs())) {
         lease.grant.markEnded("the stream was silent for longer than lease_ms");
-      } else if (hasElapsed(getStartNanos(lease.grant), lease.timeoutMillis)) {
+      } else if (hasTimedOut(lease)) {
         lease.grant.markEnded("the function exceeded timeout_ms");
       }
     }
   }
 
-  /** Returns the start of the function's timeout, which is the present if the lease is queued. */
-  private long getStartNanos(Grant grant) {
-    return hello.getReportsStarts()
-        ? startNanosByGrant.getOrDefault(grant, history.scheduler.getTimeNanos())
-        : grant.timeNanos;
+  private boolean hasTimedOut(OpenLease lease) {
+    if (!hello.getReportsStarts()) {
+      return hasElapsed(lease.grant.timeNanos, lease.timeoutMillis);
+    }
+    Long startNanos = startNanosByGrant.get(lease.grant);
+    return startNanos == null
+        ? hasElapsed(lease.grant.timeNanos, lease.timeoutMillis + MAX_QUEUED_MILLIS)
+        : hasElapsed(startNanos, lease.timeoutMillis);
   }
 
   private boolean hasElapsed(long startNanos, long durationMillis) {

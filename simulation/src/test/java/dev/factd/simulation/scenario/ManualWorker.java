@@ -6,7 +6,6 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadResponse;
-import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -90,18 +89,13 @@ final class ManualWorker {
   }
 
   void reportStart(Job job) {
-    Job.Id id = job.getId();
-    RunStart.Builder start =
-        RunStart.newBuilder().setShard(id.shard()).setTerm(id.term()).setCounter(id.counter());
-    stream.sendRequest(WorkRequest.newBuilder().addStarts(start).build());
+    stream.sendRequest(WorkRequest.newBuilder().addStarts(job.createRunStart()).build());
   }
 
   /** Sends a read without keys, and returns when it is accepted. */
   void confirmStart(Job job) {
-    WorkRequest.Builder request = job.createReadRequest(Key.ofEvidence("unused")).toBuilder();
-    request.getReadsBuilder(0).clearKeys();
     readingJobs.add(job);
-    stream.sendRequest(request.build());
+    stream.sendRequest(job.createConfirmationRequest());
     context.waitUntil(() -> finishedJobs.remove(job));
   }
 

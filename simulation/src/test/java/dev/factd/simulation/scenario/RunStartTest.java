@@ -9,6 +9,7 @@ import dev.factd.protocol.Outcome;
 import dev.factd.simulation.client.Job;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** A worker that reports the starts of its runs costs a fact nothing for the time in its queue. */
 class RunStartTest {
@@ -40,6 +41,19 @@ class RunStartTest {
       }
 
       assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_LEASE_EXPIRED);
+    }
+  }
+
+  @Test
+  void leaseWithoutAStartEndsFiveMinutesAfterItsTimeout() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      ManualWorker worker = startWorker(context);
+      Job job = worker.takeJob();
+      context.runFor(300_000 + TIMEOUT_MILLIS + 100);
+
+      assertThat(worker.commitJob(job))
+          .isIn(Outcome.OUTCOME_LEASE_EXPIRED, Outcome.OUTCOME_TOKEN_SUPERSEDED);
     }
   }
 

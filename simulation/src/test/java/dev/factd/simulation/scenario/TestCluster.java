@@ -218,7 +218,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   Worker.Settings createWorkerSettings() {
-    return new Worker.Settings("worker", functionVersions, LEASE_MILLIS, 300_000, 16, false);
+    return new Worker.Settings(
+        "worker", functionVersions, LEASE_MILLIS, 300_000, 16, false, true, false);
   }
 
   Worker startWorker() {
