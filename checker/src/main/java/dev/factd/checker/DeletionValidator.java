@@ -46,10 +46,7 @@ final class DeletionValidator implements Validator {
         }
       } else if (previous != null && !previous.isDelete()) {
         for (Deletion deletion : deletions) {
-          // A fact may skip revisions, so a redefinition may supersede an unannounced delete.
-          if (!deletion.isRedefined()) {
-            history.report(P4_NOTICE, "a delete was not announced", deletion, previous, commit);
-          }
+          history.report(P4_NOTICE, "a delete was not announced", deletion, previous, commit);
         }
       }
       previous = commit;

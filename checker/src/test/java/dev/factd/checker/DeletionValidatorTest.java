@@ -75,6 +75,7 @@ class DeletionValidatorTest extends HistoryFixture {
   @Test
   void rejectsCommitOfDeletedDefinition() throws IOException {
     addDeletion(/* isRedefined= */ true);
+    addDeleteNotice();
     addAttempt(COST, 10, 90, 230, 3);
     addNotice(COST, 3, 2, 240);
     assertBrokenRules(Rule.P3_COMMIT);
@@ -94,11 +95,11 @@ class DeletionValidatorTest extends HistoryFixture {
   }
 
   @Test
-  void acceptsUnannouncedDeleteBeforeRedefinition() throws IOException {
+  void rejectsUnannouncedDeleteBeforeRedefinition() throws IOException {
     addDeletion(/* isRedefined= */ true);
     addWrite(RATE, 3, 200, 3);
     addNotice(COST, 3, 3, 240);
-    assertLegal();
+    assertBrokenRules(Rule.P4_NOTICE);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.testing.GcFinalization;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
@@ -35,9 +36,9 @@ class EvidenceFeedTest {
               .build());
     }
     feed.applyStableEntries();
-    System.gc();
 
-    assertThat(appliedEntries).hasSize(ENTRY_COUNT).allMatch(entry -> entry.refersTo(null));
+    assertThat(appliedEntries).hasSize(ENTRY_COUNT);
+    appliedEntries.forEach(GcFinalization::awaitClear);
     Sync.Builder sync = Sync.newBuilder();
     feed.fillSync(1, sync, false);
     assertThat(sync.getEntriesCount()).isEqualTo(ENTRY_COUNT);

@@ -3,6 +3,7 @@ package dev.factd.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import com.google.common.testing.GcFinalization;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -136,9 +137,8 @@ class RecordTableTest {
         };
 
     snapshot.writeTo(new DataOutputStream(bytes));
-    System.gc();
 
-    assertThat(originals).allMatch(original -> original.refersTo(null));
+    originals.forEach(GcFinalization::awaitClear);
     Set<Integer> indexes = new HashSet<>();
     RecordTable.readRecords(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),

@@ -1,5 +1,6 @@
 package dev.factd.systemtests.bench;
 
+import static dev.factd.testsupport.HostStalls.repeatAfterStall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -109,9 +110,16 @@ class BenchCommandTest {
     workload.withObject("/lookups/0").put("clients", 3);
     workload.withObject("/facts/1").put("tag_count", 7);
 
-    JsonNode report =
-        runSuccessfully(Files.writeString(directory.resolve("workload.json"), workload.toString()));
+    Path file = Files.writeString(directory.resolve("workload.json"), workload.toString());
 
+    // A storm is due 2 s after the start of its fault, so a stall as long can reorder the two.
+    repeatAfterStall(
+        Duration.ofSeconds(2),
+        () -> runSuccessfully(file),
+        BenchCommandTest::assertGrayFaultsDelayedStorms);
+  }
+
+  private static void assertGrayFaultsDelayedStorms(JsonNode report) {
     // Each fault ends at least 2 s after its storm is due. ack_ms counts from that time, and
     // recovery_ms from the actual send, which a busy host delays.
     for (JsonNode storm : List.of(report.at("/storms/0"), report.at("/storms/2"))) {

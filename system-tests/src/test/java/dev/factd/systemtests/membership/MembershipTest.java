@@ -2,6 +2,7 @@ package dev.factd.systemtests.membership;
 
 import static dev.factd.systemtests.cli.CommandResult.runFactd;
 import static dev.factd.systemtests.membership.CheckedLoad.TIMEOUT;
+import static dev.factd.testsupport.HostStalls.repeatAfterStall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +16,7 @@ import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.systemtests.backup.Backups;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -109,11 +111,18 @@ class MembershipTest {
     try (LocalCluster cluster = startCluster(3);
         CheckedLoad load = new CheckedLoad(cluster.getEndpoints())) {
       for (LocalNode node : cluster.getNodes()) {
-        node.getProcess().stop(TIMEOUT);
-        assertThat(node.getProcess().readLogTail()).contains("handed over its leaderships");
-        node.restart();
-        cluster.waitUntilReady(TIMEOUT);
-        load.waitForNextRound();
+        // The server gives a handover 5 s.
+        repeatAfterStall(
+            Duration.ofMillis(2_500),
+            () -> {
+              node.getProcess().stop(TIMEOUT);
+              String log = node.getProcess().readLogTail();
+              node.restart();
+              cluster.waitUntilReady(TIMEOUT);
+              load.waitForNextRound();
+              return log;
+            },
+            log -> assertThat(log).contains("handed over its leaderships"));
       }
     }
   }

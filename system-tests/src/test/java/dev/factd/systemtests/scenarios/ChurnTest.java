@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.LookupResult;
+import dev.factd.testsupport.HostStallMonitor;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
 import java.time.Duration;
@@ -43,7 +44,7 @@ class ChurnTest extends SharedClusterTestBase {
           BackgroundLoop _ = new BackgroundLoop(CHECK_INTERVAL, churn::checkLookups)) {
         for (int period = 0; period < 6; period++) {
           long periodStartRate = churn.submittedRate.get();
-          try (HostStallMonitor host = new HostStallMonitor()) {
+          try (HostStallMonitor host = HostStallMonitor.start()) {
             Thread.sleep(PERIOD);
             if (churn.getOldestValidRate() <= periodStartRate) {
               // Only the time for which the host ran counts toward the period.

@@ -57,20 +57,7 @@ class StormTest extends SharedClusterTestBase {
     }
     try (Storm storm = new Storm("wide", 250_000, copyEvidence("wide/rate"))) {
       storm.repairAll();
-      runInOneTerm(
-          "renewed",
-          name -> {
-            HostStallMonitor host = new HostStallMonitor();
-            try (host) {
-              checkOtherRequestsDuringStorm(storm, name);
-            } catch (UnplannedElectionException election) {
-              if (host.getStalledTime().isZero()) {
-                throw new AssertionError(
-                    "The storm caused an election: the host never stalled", election);
-              }
-              throw election;
-            }
-          });
+      runInOneTerm("renewed", name -> checkOtherRequestsDuringStorm(storm, name));
     }
   }
 
