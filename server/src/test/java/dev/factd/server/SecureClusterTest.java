@@ -253,6 +253,12 @@ final class SecureClusterTest {
     LookupRequest lookup = LookupRequest.newBuilder().addKeys("a").build();
     call.write(lookup);
     assertThat(call.read().getResultsCount()).isEqualTo(1);
+    var reflectionCall =
+        ServerReflectionGrpc.newBlockingV2Stub(addToken(token)).serverReflectionInfo();
+    ServerReflectionRequest listing =
+        ServerReflectionRequest.newBuilder().setListServices("").build();
+    reflectionCall.write(listing);
+    assertThat(reflectionCall.read().hasListServicesResponse()).isTrue();
     // This lookup waits for a fact without a worker, so its result follows no further request.
     var writer = FactdGrpc.newBlockingV2Stub(addToken(cluster.readToken("writer")));
     writer.define(
@@ -274,6 +280,8 @@ final class SecureClusterTest {
             () ->
                 callWithoutRequest(addToken(token), FactdGrpc.getWorkMethod())
                     == Status.Code.UNAUTHENTICATED);
+    reflectionCall.write(listing);
+    assertThatThrownBy(reflectionCall::read).hasMessageStartingWith("UNAUTHENTICATED");
     call.write(lookup);
     assertThatThrownBy(call::read).hasMessageStartingWith("UNAUTHENTICATED");
     writer.write(

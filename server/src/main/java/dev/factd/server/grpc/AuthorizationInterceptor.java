@@ -9,6 +9,7 @@ import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.Role;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -16,6 +17,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
 import java.util.Map;
 
 /** Checks the token of every call but the health check, before any request is read. */
@@ -44,7 +46,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           mapMethod(FactdGrpc.getUnsubscribeMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getCreateRequestIdMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getConsumeMethod(), Role.SUBSCRIBER),
-          entry("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Role.READER));
+          mapMethod(ServerReflectionGrpc.getServerReflectionInfoMethod(), Role.READER));
 
   private final Authorizer authorizer;
 
@@ -64,11 +66,40 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           authorizer.authorize(
               headers.get(Headers.AUTHORIZATION),
               ROLES.getOrDefault(method.getFullMethodName(), Role.ADMIN));
-      return Contexts.interceptCall(Context.current().withValue(GRANT, grant), call, headers, next);
+      ServerCall.Listener<Q> listener =
+          Contexts.interceptCall(Context.current().withValue(GRANT, grant), call, headers, next);
+      // The other streaming services check the grant themselves.
+      return ServerReflectionGrpc.SERVICE_NAME.equals(method.getServiceName())
+          ? checkEachRequest(call, grant, listener)
+          : listener;
     } catch (AccessDeniedException e) {
       call.close(toStatus(e), new Metadata());
       return new ServerCall.Listener<>() {};
     }
+  }
+
+  private static <Q> ServerCall.Listener<Q> checkEachRequest(
+      ServerCall<Q, ?> call, Authorizer.Grant grant, ServerCall.Listener<Q> listener) {
+    return new ForwardingServerCallListener<>() {
+      private ServerCall.Listener<Q> target = listener;
+
+      @Override
+      protected ServerCall.Listener<Q> delegate() {
+        return target;
+      }
+
+      @Override
+      public void onMessage(Q message) {
+        try {
+          grant.checkNotRevoked();
+          super.onMessage(message);
+        } catch (AccessDeniedException e) {
+          // The service has requested only this message, and must not close the call again.
+          target = new ServerCall.Listener<>() {};
+          call.close(toStatus(e), new Metadata());
+        }
+      }
+    };
   }
 
   static Status toStatus(AccessDeniedException denial) {

@@ -1,6 +1,7 @@
 package dev.factd.server.http;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.util.function.Supplier;
 
 /**
@@ -16,8 +17,10 @@ final class EventStream {
     this.exchange = exchange;
   }
 
-  void sendEvent(String type, Object data) throws IOException {
-    writeText("event: " + type + "\ndata: " + ProtoJson.format(data) + "\n\n");
+  synchronized void sendEvent(String type, Object data) throws IOException {
+    Writer event = new ChunkWriter((text, _) -> writeText(text));
+    ProtoJson.writeJson(data, event.append("event: " + type + "\ndata: "));
+    event.append("\n\n").close();
   }
 
   /** Sets the id that the client sends as Last-Event-ID when it reconnects. */
@@ -45,7 +48,7 @@ final class EventStream {
   private synchronized void writeText(String text) throws IOException {
     if (!isStarted) {
       isStarted = true;
-      exchange.startStream("text/event-stream; charset=utf-8");
+      exchange.startEventStream();
     }
     exchange.sendChunk(text);
   }

@@ -9,6 +9,7 @@ import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.Authorizer;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -129,29 +130,33 @@ final class HttpCall implements AutoCloseable {
           "INVALID_ARGUMENT",
           "the request has no body; send 'Content-Length: 0' for an empty one");
     }
-    int expectedByteCount =
-        declaredLength == null
-            ? maxByteCount
-            : (int) Math.min(Long.parseLong(declaredLength), maxByteCount);
-    if (!bodyBudget.tryAcquire(expectedByteCount)) {
+    if (declaredLength == null) {
+      return exchange.readBody(maxByteCount, this::reserveBodyBytes);
+    }
+    reserveBodyBytes((int) Math.min(Long.parseLong(declaredLength), maxByteCount));
+    return exchange.readBody(maxByteCount, _ -> {});
+  }
+
+  private void reserveBodyBytes(int byteCount) {
+    if (!bodyBudget.tryAcquire(byteCount)) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_OVERLOADED, "too many large HTTP requests are in progress");
     }
-    reservedByteCount += expectedByteCount;
-    return exchange.readBody(maxByteCount);
+    reservedByteCount += byteCount;
   }
 
   void sendJson(int statusCode, Object value) throws IOException {
-    String text = ProtoJson.format(value) + "\n";
     // A define with conflicts may have created other facts, so its response is never refused.
-    if (statusCode != 409) {
-      responseReservation.addBytes(text.length());
+    if (statusCode != 409 && value instanceof Message message) {
+      responseReservation.addBytes(message.getSerializedSize());
     }
-    exchange.sendText(statusCode, JSON_TYPE, text);
+    sendJson(exchange, statusCode, value);
   }
 
   static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
-    exchange.sendText(statusCode, JSON_TYPE, ProtoJson.format(value) + "\n");
+    Writer body = exchange.openBody(statusCode, JSON_TYPE);
+    ProtoJson.writeJson(value, body);
+    body.append('\n').close();
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -102,9 +103,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** Blocks while the client does not read. Any thread may call it. */
-  void writeMessage(HttpObject message) throws IOException {
-    ChannelFuture write = channel.writeAndFlush(message).awaitUninterruptibly();
+  /** Blocks while the client does not read, for at most {@code timeout}. Thread-safe. */
+  void writeMessage(HttpObject message, Duration timeout) throws IOException {
+    ChannelFuture write = channel.writeAndFlush(message);
+    if (!write.awaitUninterruptibly(timeout.toMillis())) {
+      close();
+    }
     if (!write.isSuccess()) {
       throw new IOException("cannot write the response", write.cause());
     }

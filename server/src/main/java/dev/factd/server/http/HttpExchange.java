@@ -19,8 +19,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.Writer;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpExchange {
   private static final long HEAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long BODY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int EVENT_STREAM_TIMEOUT_FACTOR = 10;
   private static final int MAX_DISCARDED_BYTES = 32 << 20;
 
   // The origin form or the absolute form of a request target. The groups are the path and the
@@ -51,8 +55,10 @@ final class HttpExchange {
   private boolean hasUnreadBody;
   private boolean isKeepAlive;
   private boolean isStreaming;
+  private Duration writeTimeout;
 
-  HttpExchange(HttpConnection connection, LongSupplier recoveryEpoch) {
+  HttpExchange(HttpConnection connection, LongSupplier recoveryEpoch, Duration writeTimeout) {
+    this.writeTimeout = writeTimeout;
     this.recoveryEpoch = recoveryEpoch;
     this.connection = connection;
   }
@@ -96,16 +102,19 @@ final class HttpExchange {
     return connection.watchDisconnection();
   }
 
-  /** Returns the complete body, or throws. */
-  byte[] readBody(int maxByteCount) throws IOException {
+  /** Returns the complete body, or throws. {@code onPart} gets the size of each part. */
+  byte[] readBody(int maxByteCount, IntConsumer onPart) throws IOException {
     if (isContinueExpected) {
       isContinueExpected = false;
       connection.writeMessage(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+          writeTimeout);
     }
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     while (hasUnreadBody) {
-      readBodyPart().writeTo(body);
+      ByteString part = readBodyPart();
+      onPart.accept(part.size());
+      part.writeTo(body);
       if (body.size() > maxByteCount) {
         throw new HttpException(
             413, "INVALID_ARGUMENT", "the body exceeds " + maxByteCount + " bytes");
@@ -139,7 +148,22 @@ final class HttpExchange {
     }
   }
 
-  void sendText(int statusCode, String contentType, String text) throws IOException {
+  /** Closing the result completes the body. A short body has a Content-Length. */
+  Writer openBody(int statusCode, String contentType) {
+    return new ChunkWriter(
+        (text, isLast) -> {
+          if (isLast && !isStreaming) {
+            sendText(statusCode, contentType, text);
+            return;
+          }
+          if (!isStreaming) {
+            startStream(statusCode, contentType);
+          }
+          sendChunk(text);
+        });
+  }
+
+  private void sendText(int statusCode, String contentType, String text) throws IOException {
     byte[] body = text.getBytes(UTF_8);
     responseHeaders.set("Content-Length", body.length);
     sendHead(
@@ -150,16 +174,24 @@ final class HttpExchange {
         contentType);
   }
 
-  /** Starts a successful response of unknown length, whose body {@link #sendChunk} sends. */
-  void startStream(String contentType) throws IOException {
+  /** A subscriber may stop reading while it handles an event, so this response waits longer. */
+  void startEventStream() throws IOException {
+    writeTimeout = writeTimeout.multipliedBy(EVENT_STREAM_TIMEOUT_FACTOR);
+    startStream(200, "text/event-stream; charset=utf-8");
+  }
+
+  /** Starts a response of unknown length, whose body {@link #sendChunk} sends. */
+  private void startStream(int statusCode, String contentType) throws IOException {
     isStreaming = true;
-    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    HttpResponse response =
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(statusCode));
     HttpUtil.setTransferEncodingChunked(response, isKeepAlive);
     sendHead(response, contentType);
   }
 
   void sendChunk(String text) throws IOException {
-    connection.writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8))));
+    connection.writeMessage(
+        new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8))), writeTimeout);
   }
 
   private void sendHead(HttpResponse response, String contentType) throws IOException {
@@ -168,13 +200,13 @@ final class HttpExchange {
     response.headers().add(responseHeaders).set("Content-Type", contentType);
     response.headers().set(Headers.RECOVERY_EPOCH.name(), recoveryEpoch.getAsLong());
     HttpUtil.setKeepAlive(response, isKeepAlive);
-    connection.writeMessage(response);
+    connection.writeMessage(response, writeTimeout);
   }
 
   /** Completes the response, and returns whether the connection can carry another request. */
   boolean finishResponse() throws IOException {
     if (isStreaming) {
-      connection.writeMessage(LastHttpContent.EMPTY_LAST_CONTENT);
+      connection.writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, writeTimeout);
     }
     // A refused request's body is discarded, or the client would see a reset and not the error.
     for (int byteCount = 0;

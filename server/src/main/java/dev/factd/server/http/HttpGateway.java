@@ -23,6 +23,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
@@ -42,15 +43,23 @@ public final class HttpGateway {
   private static final int DESCRIPTOR_DIVISOR = 8;
   private static final int MAX_HEAD_BYTES = 32 << 10;
   private static final int IO_THREAD_COUNT = 2;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final HttpConfig config;
   private final LongSupplier recoveryEpoch;
+  private final Duration writeTimeout;
   private final List<Route> routes;
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
 
   public HttpGateway(HttpConfig config, NodeApi node, LongSupplier recoveryEpoch) {
+    this(config, node, recoveryEpoch, WRITE_TIMEOUT);
+  }
+
+  /** {@code writeTimeout} limits how long a client may leave one chunk of a response unread. */
+  HttpGateway(HttpConfig config, NodeApi node, LongSupplier recoveryEpoch, Duration writeTimeout) {
+    this.writeTimeout = writeTimeout;
     this.recoveryEpoch = recoveryEpoch;
     this.config = config;
     routes =
@@ -110,7 +119,8 @@ public final class HttpGateway {
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES);
     HttpConnection connection = new HttpConnection(channel);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    // The connection reads on demand, which already bounds the pipelined requests.
+    channel.pipeline().addLast(new HttpServerCodec(limits, Integer.MAX_VALUE), connection);
     Thread.startVirtualThread(() -> serveConnection(connection));
   }
 
@@ -118,7 +128,7 @@ public final class HttpGateway {
     try {
       HttpExchange exchange;
       do {
-        exchange = new HttpExchange(connection, recoveryEpoch);
+        exchange = new HttpExchange(connection, recoveryEpoch, writeTimeout);
         handleExchange(exchange);
       } while (exchange.finishResponse());
     } catch (IOException | HttpException _) {

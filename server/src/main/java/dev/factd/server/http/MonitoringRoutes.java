@@ -46,6 +46,6 @@ final class MonitoringRoutes {
             node.getStatus().join(),
             config.dataDirectory(),
             credentials == null ? null : credentials.getExpiry());
-    call.getExchange().sendText(200, MetricsExporter.CONTENT_TYPE, text);
+    call.getExchange().openBody(200, MetricsExporter.CONTENT_TYPE).append(text).close();
   }
 }

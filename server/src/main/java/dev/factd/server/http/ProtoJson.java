@@ -1,8 +1,13 @@
 package dev.factd.server.http;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.CharacterEscapes;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.CaseFormat;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -10,13 +15,16 @@ import com.google.protobuf.Message;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes messages as JSON. Unlike the canonical Protocol Buffers mapping, this one suits curl and
@@ -25,24 +33,47 @@ import java.util.regex.Pattern;
 public final class ProtoJson {
   public static final String BASE64_SUFFIX = "_base64";
 
-  private static final JsonMapper MAPPER = new JsonMapper();
-  // JSON allows these control characters in strings, but a terminal interprets them.
-  private static final Pattern UNESCAPED_CONTROL = Pattern.compile("[\\x7F-\\x9F]");
+  private static final ObjectWriter WRITER =
+      new JsonMapper()
+          .writer()
+          .with(new ControlEscapes())
+          .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+
+  /** JSON allows U+007F to U+009F in strings, but a terminal interprets them. */
+  private static final class ControlEscapes extends CharacterEscapes {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public int[] getEscapeCodesForAscii() {
+      int[] codes = standardAsciiEscapesForJSON();
+      codes[0x7F] = ESCAPE_STANDARD;
+      return codes;
+    }
+
+    @Override
+    public @Nullable SerializableString getEscapeSequence(int character) {
+      return character <= 0x9F
+          ? new SerializedString(String.format(Locale.ROOT, "\\u%04X", character))
+          : null;
+    }
+  }
 
   private ProtoJson() {}
 
   /** Returns one line of JSON for a message, or for maps, lists and scalars. */
   public static String format(Object value) {
+    StringWriter output = new StringWriter();
     try {
-      String json =
-          MAPPER.writeValueAsString(value instanceof Message message ? toObject(message) : value);
-      return UNESCAPED_CONTROL
-          .matcher(json)
-          .replaceAll(
-              match -> String.format(Locale.ROOT, "\\\\u%04X", (int) match.group().charAt(0)));
-    } catch (JsonProcessingException e) {
+      writeJson(value, output);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return output.toString();
+  }
+
+  /** Like {@link #format}. It converts one element of a repeated field at a time. */
+  static void writeJson(Object value, Writer output) throws IOException {
+    WRITER.writeValue(output, value instanceof Message message ? toObject(message) : value);
   }
 
   /** Returns a mutable map of all fields, except absent ones and those that do not apply. */
@@ -102,7 +133,7 @@ public final class ProtoJson {
     return switch (value) {
       case Message message -> toObject(message);
       case EnumValueDescriptor enumValue -> formatEnum(enumValue);
-      case List<?> list -> list.stream().map(ProtoJson::toValue).toList();
+      case List<?> list -> Lists.transform(list, ProtoJson::toValue);
       default -> value;
     };
   }

@@ -3,6 +3,7 @@ package dev.factd.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeApi;
 import dev.factd.launcher.PortReservation;
@@ -150,6 +151,28 @@ final class HttpFramingTest {
                 + "Content-Length: 0||");
     assertThat(response).containsSubsequence("200 OK", "400 Bad Request", "200 OK");
     assertThat(writtenValues).containsExactly("a", "");
+  }
+
+  @Test
+  void appliesManyPipelinedRequests() throws IOException {
+    sendRequest((PUT + "Content-Length: 1||a").repeat(300));
+    assertThat(writtenValues).hasSize(300);
+  }
+
+  @Test
+  void chunkedUploadsCountOnlyTheBytesThatHaveArrived() throws IOException {
+    String head =
+        "POST /v1/write HTTP/1.1|Host: 127.0.0.1|Content-Type: application/json|"
+            + "Transfer-Encoding: chunked|Expect: 100-continue||";
+    try (Closer closer = Closer.create()) {
+      for (int count = 0; count < 20; count++) {
+        Socket socket =
+            closer.register(new Socket(InetAddress.getLoopbackAddress(), ports.getBasePort()));
+        socket.getOutputStream().write(head.replace("|", "\r\n").getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo("HTTP/1.1 100");
+      }
+    }
   }
 
   @Test
