@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,8 +38,6 @@ import picocli.CommandLine.Parameters;
       NodeCommand.WaitCommand.class
     })
 public final class NodeCommand {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
   /** The arguments that describe a new node. A picocli mixin. */
   static final class NewNode {
     @Parameters(
@@ -93,15 +90,21 @@ public final class NodeCommand {
       return false;
     }
 
+    /** A change that needs more nodes does not count as rebalancing. */
+    boolean isApplied(Topology topology) {
+      return true;
+    }
+
     @Override
     protected final int execute(FactdClient client) throws InterruptedException {
       Topology accepted = requestChange(client);
       try {
-        Poller poller = new Poller(null, this::printDiagnostic);
-        if (!isWaitSkipped) {
-          waitUntilReady(client, this::isAddedNode, poller);
-        }
-        printNodes(client, isWaitSkipped ? accepted : waitUntilBalanced(client, accepted, poller));
+        RebalanceWaiter waiter = createWaiter(client, null, this::printDiagnostic);
+        Predicate<Topology> isComplete =
+            topology -> topology.getRevision() >= accepted.getRevision() && isApplied(topology);
+        printNodes(
+            client,
+            isWaitSkipped ? accepted : waiter.waitUntilBalanced(isComplete, this::isAddedNode));
       } catch (FactdException e) {
         throw new CommandException(
             ExitStatus.FAILURE,
@@ -192,7 +195,7 @@ public final class NodeCommand {
           if (getExplicitTimeout() != null) {
             throw e;
           }
-          Thread.sleep(POLL_INTERVAL);
+          Thread.sleep(RebalanceWaiter.POLL_INTERVAL);
         }
       }
     }
@@ -200,92 +203,20 @@ public final class NodeCommand {
     @Override
     protected int execute(FactdClient client) throws InterruptedException {
       Duration timeout = getExplicitTimeout();
-      Poller poller =
-          new Poller(
-              timeout == null ? null : startNanos + timeout.toNanos(), this::printDiagnostic);
-      waitUntilReady(client, _ -> true, poller);
-      Topology balanced =
-          waitUntilBalanced(client, poller.callUntilAnswered(client::getTopology), poller);
-      printNodes(client, balanced);
+      RebalanceWaiter waiter =
+          createWaiter(
+              client,
+              timeout == null ? null : startNanos + timeout.toNanos(),
+              this::printDiagnostic);
+      printNodes(client, waiter.waitUntilBalanced(_ -> true, _ -> true));
       return ExitStatus.OK;
     }
   }
 
-  /** Paces the polls of one wait, prints each change of progress, and enforces the deadline. */
-  private static final class Poller {
-    private final @Nullable Long deadlineNanos;
-    private final Consumer<String> progressSink;
-    private String lastProgress = "";
-
-    Poller(@Nullable Long deadlineNanos, Consumer<String> progressSink) {
-      this.deadlineNanos = deadlineNanos;
-      this.progressSink = progressSink;
-    }
-
-    /** A wait outlasts an outage of the whole cluster. */
-    <T> T callUntilAnswered(Supplier<T> call) throws InterruptedException {
-      while (true) {
-        try {
-          return call.get();
-        } catch (RetryableException e) {
-          awaitNextPoll("Waiting for a node to answer");
-        }
-      }
-    }
-
-    void awaitNextPoll(String progress) throws InterruptedException {
-      if (deadlineNanos != null && System.nanoTime() - deadlineNanos >= 0) {
-        throw new CommandException(ExitStatus.UNAVAILABLE, "--timeout has passed. " + progress);
-      }
-      if (!progress.equals(lastProgress)) {
-        lastProgress = progress;
-        progressSink.accept(progress);
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
-  }
-
-  private static void waitUntilReady(
-      FactdClient client, Predicate<Integer> isAwaited, Poller poller) throws InterruptedException {
-    while (true) {
-      List<Integer> unreadyIds =
-          poller.callUntilAnswered(() -> listUnreadyNodes(client)).stream()
-              .filter(isAwaited)
-              .toList();
-      if (unreadyIds.isEmpty()) {
-        return;
-      }
-      poller.awaitNextPoll("Waiting for nodes " + unreadyIds + " to be ready");
-    }
-  }
-
-  /** Polls until a topology at least as new as {@code accepted} shows no rebalancing. */
-  private static Topology waitUntilBalanced(FactdClient client, Topology accepted, Poller poller)
-      throws InterruptedException {
-    while (true) {
-      Topology topology = poller.callUntilAnswered(client::getTopology);
-      if (topology.getRevision() >= accepted.getRevision() && !topology.getIsRebalancing()) {
-        return topology;
-      }
-      poller.awaitNextPoll(
-          describeProgress(topology, poller.callUntilAnswered(() -> listUnreadyNodes(client))));
-    }
-  }
-
-  private static String describeProgress(Topology topology, List<Integer> unreadyIds) {
-    List<String> moves = new ArrayList<>();
-    if (topology.getShardsCount() < topology.getTargetShardCount()) {
-      moves.add(topology.getShardsCount() + " of " + topology.getTargetShardCount() + " shards");
-    }
-    for (int shard = 0; shard < topology.getShardsCount(); shard++) {
-      ShardInfo info = topology.getShards(shard);
-      if (info.getTargetReplicasCount() > 0) {
-        moves.add("shard " + shard + " to " + info.getTargetReplicasList());
-      }
-    }
-    return "Rebalancing"
-        + (moves.isEmpty() ? "" : ": " + String.join(", ", moves))
-        + (unreadyIds.isEmpty() ? "" : "; nodes " + unreadyIds + " are not ready");
+  private static RebalanceWaiter createWaiter(
+      FactdClient client, @Nullable Long deadlineNanos, Consumer<String> progressSink) {
+    return new RebalanceWaiter(
+        client::getTopology, () -> listUnreadyNodes(client), deadlineNanos, progressSink);
   }
 
   private static List<Integer> listUnreadyNodes(FactdClient client) {

@@ -31,6 +31,11 @@ public final class SplitCommand extends NodeCommand.ChangeCommand {
     return accepted;
   }
 
+  @Override
+  boolean isApplied(Topology topology) {
+    return topology.getShardsCount() >= topology.getTargetShardCount();
+  }
+
   /** Only after a whole round of splits do all shards have the same size. */
   private static int chooseShardCount(Topology topology) {
     int count = ShardMap.of(topology).foundingCount();

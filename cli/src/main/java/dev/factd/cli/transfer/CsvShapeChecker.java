@@ -15,8 +15,9 @@ final class CsvShapeChecker {
 
   private final int headerCellCount;
   private final char delimiter;
-  // The number of cells up to the last one that has a name.
-  private final int namedWidth;
+  // Rows with up to this many cells differ only by optional cells that they omit. A further cell
+  // could be the rest of the one before it, as in an unquoted 1,299.00.
+  private final int unambiguousWidth;
   private final boolean hasOnlyRequiredColumns;
   private final boolean hasIgnoredColumns;
   private final boolean isLastColumnRequired;
@@ -25,9 +26,15 @@ final class CsvShapeChecker {
   CsvShapeChecker(List<String> header, char delimiter, RowParser parser) {
     this.delimiter = delimiter;
     headerCellCount = header.size();
-    namedWidth =
+    int namedWidth =
         1 + IntStream.range(0, header.size()).filter(i -> !header.get(i).isEmpty()).max().orElse(0);
     List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
+    int requiredWidth =
+        IntStream.rangeClosed(1, names.size())
+            .filter(width -> parser.hasRequiredColumns(names.subList(0, width)))
+            .findFirst()
+            .orElse(namedWidth);
+    unambiguousWidth = delimiter == '\t' ? namedWidth : Math.min(namedWidth, requiredWidth + 1);
     hasOnlyRequiredColumns = names.size() == 2;
     hasIgnoredColumns = !names.stream().allMatch(parser::isKnownColumn);
     isLastColumnRequired = !parser.hasRequiredColumns(names.subList(0, names.size() - 1));
@@ -84,7 +91,7 @@ final class CsvShapeChecker {
   }
 
   private int fillOptionalCells(int cellCount) {
-    return hasIgnoredColumns ? cellCount : Math.max(cellCount, namedWidth);
+    return hasIgnoredColumns ? cellCount : Math.max(cellCount, unambiguousWidth);
   }
 
   private BadRowException createException(CellCount row) {

@@ -88,6 +88,14 @@ class AmbiguousFileTest {
     assertThat(readEvidence(text)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"chair,quote,80.00", "chair,quote"})
+  void refusesParametersThatMayHaveSpilledIntoTheHints(String shortRow) throws IOException {
+    String text = "key,function,parameters,fact_hints\n" + shortRow + "\ntable,quote,1,299.00\n";
+    assertRefused(text, "line 2: the row has", "--allow-uneven-rows");
+    assertThat(readRecords(text.replace(',', '\t'))).hasSize(2);
+  }
+
   @Test
   void acceptsUnevenRowsThatCannotHaveShifted() throws IOException {
     assertThat(readRecords("key,function,parameters\na,f\nb,f,1\n")).hasSize(2);

@@ -139,6 +139,26 @@ class InterruptedCommandTest {
   }
 
   @Test
+  void splitWaitsForNodesAfterAForcedMembership(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = startCluster(directory, 3)) {
+      String endpoints = formatEndpoints(cluster);
+      cluster.getNodes().forEach(LocalNode::kill);
+      cluster.getNode(0).restart("--force-members=0");
+      RunningCommand.start("node", "wait", endpoints).assertStatus(ExitStatus.OK);
+
+      RunningCommand command = RunningCommand.start("split", "--shards=2", endpoints);
+      command.waitForOutput("the split needs as many nodes", 1);
+      for (int count = 0; count < 2; count++) {
+        LocalNode added = cluster.startNewNode();
+        runFactd("node", "add", added.getId() + "=" + added.getAddress(), "--no-wait", endpoints)
+            .assertStatus(ExitStatus.OK);
+      }
+
+      command.assertStatus(ExitStatus.OK);
+    }
+  }
+
+  @Test
   void nodeWaitOutlastsTheDefaultTimeoutOfACall(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = startCluster(directory, 1)) {
       cluster.getNode(0).kill();
