@@ -44,6 +44,8 @@ final class LeaseContext implements FactContext {
   private final Thread ownerThread = Thread.currentThread();
   private final List<Input> inputs;
   private final BitSet readIndexes = new BitSet();
+
+  /** The lock of this object guards changes of this set and of {@code inputs} during a run. */
   private final Set<Integer> readOrder = new LinkedHashSet<>();
 
   /** Covers the first {@code indexedCount} inputs. */
@@ -69,6 +71,7 @@ final class LeaseContext implements FactContext {
       return;
     }
     Result.Builder result;
+    task.readInputs = this::listReadInputs;
     task.computeStartNanos = System.nanoTime();
     task.runStartNanos = task.computeStartNanos;
     try {
@@ -160,6 +163,14 @@ final class LeaseContext implements FactContext {
       }
     }
     fetchInputs(List.copyOf(missingKeys));
+    return recordReads(keys);
+  }
+
+  private synchronized List<Input> listReadInputs() {
+    return readOrder.stream().map(inputs::get).toList();
+  }
+
+  private synchronized List<Input> recordReads(List<InputKey> keys) {
     List<Input> foundInputs = new ArrayList<>(keys.size());
     for (InputKey key : keys) {
       int index = findIndex(key);
@@ -202,7 +213,9 @@ final class LeaseContext implements FactContext {
         throw abortRun("the lease ended with " + response.getOutcome());
       }
       readIndexes.set(inputs.size(), inputs.size() + response.getInputsCount());
-      inputs.addAll(response.getInputsList());
+      synchronized (this) {
+        inputs.addAll(response.getInputsList());
+      }
       fetchedCount += response.getInputsCount();
     }
   }

@@ -1,7 +1,5 @@
 package dev.factd.worker;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
@@ -28,8 +26,7 @@ final class SlotPool {
   private final ThreadFactory threadFactory;
   private final Consumer<Task> runner;
   private final List<Slot> slots = new CopyOnWriteArrayList<>();
-  // The keys of the functions that have lost their slots and are still running.
-  private final Multiset<String> hungKeys = ConcurrentHashMultiset.create();
+  final HungRuns hungRuns = new HungRuns();
   private volatile @Nullable IllegalStateException failure;
   private volatile boolean isStopped;
 
@@ -37,7 +34,9 @@ final class SlotPool {
     final Thread thread = threadFactory.newThread(this::runTasks);
     private @Nullable Task task;
     private long interruptedNanos;
-    private boolean isReplaced;
+
+    /** Set once another thread has the slot. */
+    private HungRuns.@Nullable Run hungRun;
 
     private void runTasks() {
       boolean hasSlot = true;
@@ -46,7 +45,7 @@ final class SlotPool {
           Task next = queue.takeTask();
           startTask(next);
           runner.accept(next);
-          hasSlot = finishTask(next);
+          hasSlot = finishTask();
         } catch (InterruptedException e) {
           // The pool has stopped, or the last function left the interrupt flag set.
         } catch (Throwable error) {
@@ -66,16 +65,16 @@ final class SlotPool {
       interruptedNanos = 0;
     }
 
-    private synchronized boolean finishTask(Task finished) {
+    private synchronized boolean finishTask() {
       task = null;
-      if (isReplaced) {
-        hungKeys.remove(finished.lease.getKey());
+      if (hungRun != null) {
+        hungRuns.removeRun(hungRun);
       }
-      return !isReplaced;
+      return hungRun == null;
     }
 
     synchronized void checkTimeout(long nowNanos) {
-      if (task == null || isReplaced || !task.hasTimedOut(nowNanos)) {
+      if (task == null || hungRun != null || !task.hasTimedOut(nowNanos)) {
         return;
       }
       String key = task.lease.getKey();
@@ -84,8 +83,8 @@ final class SlotPool {
         thread.interrupt();
       } else if (nowNanos - interruptedNanos > INTERRUPT_TIMEOUT_NANOS) {
         LOGGER.warn("The function of key '{}' ignores the interrupt at its timeout", key);
-        isReplaced = true;
-        hungKeys.add(key);
+        hungRun = new HungRuns.Run(task.lease, task.readInputs, nowNanos);
+        hungRuns.addRun(hungRun);
         replaceSlot();
       }
     }
@@ -112,10 +111,10 @@ final class SlotPool {
   }
 
   private void replaceSlot() {
-    if (hungKeys.size() > slotCount + MAX_EXTRA_HUNG_COUNT) {
+    if (hungRuns.getRunCount() > slotCount + MAX_EXTRA_HUNG_COUNT) {
       failure =
           new IllegalStateException(
-              hungKeys.size()
+              hungRuns.getRunCount()
                   + " functions have ignored the interrupt at their timeout, and are still running");
       return;
     }
@@ -145,13 +144,8 @@ final class SlotPool {
     return slots.stream().anyMatch(slot -> slot.thread.equals(Thread.currentThread()));
   }
 
-  /** Whether an earlier run for this key has ignored its timeout, and is still running. */
-  boolean isHung(String key) {
-    return !hungKeys.isEmpty() && hungKeys.contains(key);
-  }
-
   int getHungCount() {
-    return hungKeys.size();
+    return hungRuns.getRunCount();
   }
 
   void forEachTask(Consumer<Task> action) {

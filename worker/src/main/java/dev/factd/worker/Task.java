@@ -11,6 +11,7 @@ import dev.factd.protocol.ResultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ final class Task {
   @Nullable ReadRequest deferredRead;
 
   int rerunCount;
+
+  /** Returns the inputs that the current run has read, in that order. Any thread may call it. */
+  volatile Supplier<List<Input>> readInputs = List::of;
 
   /** The bytes of the result that count toward the {@link ResultBudget}. */
   int countedBytes;

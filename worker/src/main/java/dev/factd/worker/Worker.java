@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Keys;
@@ -95,19 +94,10 @@ public final class Worker implements AutoCloseable {
   }
 
   private void runTask(Task task) {
-    FactFunction function =
-        slots.isHung(task.lease.getKey())
-            ? Worker::refuseHungKey
-            : functions.get(task.lease.getFunctionIndex());
-    new LeaseContext(task, dispatcher::readInputs, rerunPolicy).runFunction(function);
+    FactFunction function = functions.get(task.lease.getFunctionIndex());
+    new LeaseContext(task, dispatcher::readInputs, rerunPolicy)
+        .runFunction(slots.hungRuns.guardFunction(function, task.lease, System.nanoTime()));
     dispatcher.submitResult(task);
-  }
-
-  private static ByteString refuseHungKey(FactContext context) {
-    throw new IllegalStateException(
-        "an earlier run of key '"
-            + context.getKey()
-            + "' has exceeded its timeout and is still running");
   }
 
   /** Configures a worker. */

@@ -580,6 +580,36 @@ class WorkerTest {
   }
 
   @Test
+  void hungKeyRunsAgainWhenItsInputHasChanged() throws Exception {
+    FactFunction function =
+        context -> {
+          ByteString rate = context.readEvidence("rate").orElseThrow();
+          if (rate.isEmpty()) {
+            starts.release();
+            Uninterruptibles.awaitUninterruptibly(finishGate);
+          }
+          return rate;
+        };
+    startWorker(registerWithShortTimeout(function), context -> VALUE);
+    Input.Builder rate =
+        Input.newBuilder().setKind(KeyKind.KEY_KIND_EVIDENCE).setKey("rate").setVersion(1);
+    grantLease(1, 1, rate.build());
+    starts.acquire();
+    Result result;
+    long term = 1;
+    do {
+      grantLease(++term, 1, rate.build());
+      result = getResult(takeResults());
+    } while (result.getKind() == ResultKind.RESULT_KIND_RELEASE);
+    assertThat(result.getFailureMessage()).contains("is still running");
+    assertThat(result.getUnreadIndexesList()).isEmpty();
+
+    grantLease(term + 1, 1, rate.setVersion(2).setValue(VALUE).build());
+
+    assertThat(getResult(takeResults()).getValue()).isEqualTo(VALUE);
+  }
+
+  @Test
   void failureMessageHasTheChainOfCauses() throws Exception {
     startWorker(
         1,

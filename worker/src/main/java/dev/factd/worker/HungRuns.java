@@ -1,0 +1,82 @@
+package dev.factd.worker;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.Input;
+import dev.factd.protocol.InputKey;
+import dev.factd.protocol.Lease;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The runs that have ignored the interrupt at their timeout, and are still running. A repetition of
+ * one probably hangs too, and costs another thread, so it is refused for a time that doubles with
+ * each. A run with other inputs or another definition is no repetition. Thread-safe.
+ */
+final class HungRuns {
+  static final long MIN_REFUSAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final int MAX_REFUSAL_SHIFT = 16;
+
+  /** {@code readInputs} returns the inputs in the order of the run's reads. */
+  record Run(Lease lease, Supplier<List<Input>> readInputs, long hungNanos) {}
+
+  private final ListMultimap<String, Run> runsByKey = ArrayListMultimap.create();
+  private volatile int runCount;
+
+  synchronized void addRun(Run run) {
+    runsByKey.put(run.lease().getKey(), run);
+    runCount = runsByKey.size();
+  }
+
+  synchronized void removeRun(Run run) {
+    runsByKey.remove(run.lease().getKey(), run);
+    runCount = runsByKey.size();
+  }
+
+  int getRunCount() {
+    return runCount;
+  }
+
+  /** Returns {@code function}, or a wrapper that throws instead of repeating a hung run. */
+  FactFunction guardFunction(FactFunction function, Lease lease, long nowNanos) {
+    List<Run> runs = runCount == 0 ? List.of() : listRuns(lease);
+    if (runs.isEmpty()) {
+      return function;
+    }
+    return context -> computeUnlessRepeated(function, context, runs, nowNanos);
+  }
+
+  private synchronized List<Run> listRuns(Lease lease) {
+    return runsByKey.get(lease.getKey()).stream()
+        .filter(run -> run.lease().getFunctionIndex() == lease.getFunctionIndex())
+        .filter(run -> run.lease().getParameters().equals(lease.getParameters()))
+        .toList();
+  }
+
+  private static ByteString computeUnlessRepeated(
+      FactFunction function, FactContext context, List<Run> runs, long nowNanos) throws Exception {
+    List<Run> equalRuns = runs.stream().filter(run -> hasSameInputs(run, context)).toList();
+    if (!equalRuns.isEmpty()
+        && nowNanos - equalRuns.get(equalRuns.size() - 1).hungNanos()
+            < MIN_REFUSAL_NANOS << Math.min(equalRuns.size() - 1, MAX_REFUSAL_SHIFT)) {
+      throw new IllegalStateException(
+          "an earlier run of key '"
+              + context.getKey()
+              + "' with the same inputs has exceeded its timeout and is still running");
+    }
+    return function.compute(context);
+  }
+
+  /** Stops at the first difference, so it reads only what a deterministic function reads too. */
+  private static boolean hasSameInputs(Run run, FactContext context) {
+    for (Input input : run.readInputs().get()) {
+      InputKey key = InputKey.newBuilder().setKind(input.getKind()).setKey(input.getKey()).build();
+      if (!context.readInputs(List.of(key)).get(0).equals(input)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
