@@ -1,14 +1,26 @@
-"""The Python worker counts a function's timeout from the start of its run, and reports that start."""
+"""The Python worker times and reports the runs of functions, and bounds their unanswered results."""
 
 import threading
 import time
 from queue import SimpleQueue
 from typing import cast
 
+import pytest
 from factd._dispatcher import Dispatcher, Task
 from factd._service import Termination
 from factd._streams import Stream
-from factd.v1.work_pb2 import Lease, LeaseBatch, Outcome, ReadResponse, RunStart, WorkerHello, WorkRequest, WorkResponse
+from factd.v1.work_pb2 import (
+    Lease,
+    LeaseBatch,
+    Outcome,
+    ReadResponse,
+    Result,
+    ResultKind,
+    RunStart,
+    WorkerHello,
+    WorkRequest,
+    WorkResponse,
+)
 from harness import TIMEOUT_S, wait_until
 
 
@@ -56,3 +68,25 @@ def test_run_waits_for_the_confirmation_of_its_start() -> None:
 
     slot_thread.join(TIMEOUT_S)
     assert task.start_time > 0
+
+
+@pytest.mark.parametrize("is_stream_ended", [False, True])
+def test_slot_waits_while_too_many_result_bytes_lack_an_outcome(is_stream_ended: bool) -> None:
+    dispatcher, stream, task = take_lease(Lease(counter=7))
+    result = Result(kind=ResultKind.RESULT_KIND_COMMIT, value=bytes(16 << 20))
+    slot_thread = threading.Thread(target=dispatcher.finish_task, args=[task, result], daemon=True)
+    slot_thread.start()
+    assert stream.requests.get(timeout=TIMEOUT_S).results
+
+    # Only a slot that does not wait can fail here, and a longer join would not change that.
+    slot_thread.join(0.2)
+    assert slot_thread.is_alive()
+    if is_stream_ended:
+        dispatcher.on_end(cast(Stream, stream))
+    else:
+        response = WorkResponse()
+        response.outcomes.add(shard=2, term=3, counters=[7])
+        dispatcher.on_response(cast(Stream, stream), response.SerializeToString())
+
+    slot_thread.join(TIMEOUT_S)
+    assert not slot_thread.is_alive()

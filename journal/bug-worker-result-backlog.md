@@ -9,6 +9,6 @@ while 16 MiB of values have no outcome.
 
 **Cost.** A leader that stops answering delays the large results for other shards until its term or stream ends.
 
-**Left.** The Python worker has only the leader's limit. It has no heap limit of its own.
+**Python** had the same gap. When 1,500 values grew to 500 KB, its worker's peak resident size was 450 MiB without the same limit, and 103 MiB with it (one run each).
 
-**Test.** `WorkerTest.slotComputesNoFurtherLeaseWhileTooManyResultBytesLackAnOutcome`.
+**Test.** `WorkerTest.slotComputesNoFurtherLeaseWhileTooManyResultBytesLackAnOutcome`, and its counterpart in `conformance/test_python_dispatcher.py`.

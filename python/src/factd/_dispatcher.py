@@ -32,6 +32,10 @@ _URGENT_PRIORITY = 2
 _HEARTBEAT_INTERVAL_S = 0.075
 # If no queued lease could start for this long, the worker returns them all.
 _MAX_STALL_S = 0.1
+# A slot holds many leases of a short function, so it can compute them much faster than the nodes log them. It waits
+# while the results without an outcome have this size. The number of leases bounds small results well enough.
+_MAX_UNANSWERED_BYTES = 16 << 20
+_MIN_COUNTED_BYTES = 1024
 _LEASE_ENDED = ReadResponse()
 
 # The shard, the term and the counter.
@@ -65,14 +69,12 @@ class Task:
     is_start_reported: bool = False
     # The lease has a result, or is void.
     has_ended: bool = False
+    # The size of its result, if that counts toward _MAX_UNANSWERED_BYTES.
+    counted_bytes: int = 0
     read_responses: SimpleQueue[ReadResponse] = field(default_factory=SimpleQueue)
 
     def has_timed_out(self, timeout_s: float, now: float) -> bool:
         return self.start_time > 0 and now - self.start_time > timeout_s
-
-    def end_lease(self) -> None:
-        self.has_ended = True
-        self.read_responses.put(_LEASE_ENDED)
 
 
 class Dispatcher:
@@ -89,6 +91,8 @@ class Dispatcher:
         self._lock = threading.Lock()
         self._has_queued_task = threading.Condition(self._lock)
         self._has_lease = threading.Condition(self._lock)
+        self._has_result_room = threading.Condition(self._lock)
+        self._unanswered_bytes = 0
         self._connections: dict[Stream, _Connection] = {}
         self._queues: list[deque[Task]] = [deque() for _ in range(_URGENT_PRIORITY + 1)]
         self._running_tasks: set[Task] = set()
@@ -109,14 +113,14 @@ class Dispatcher:
             for outcomes in response.outcomes:
                 for counter in outcomes.counters:
                     if task := connection.tasks.pop((outcomes.shard, outcomes.term, counter), None):
-                        task.end_lease()
+                        self._end_lease(task)
             for read in response.reads:
                 lease_id = (read.shard, read.term, read.counter)
                 if task := connection.tasks.get(lease_id):
                     if read.outcome == Outcome.OUTCOME_ACCEPTED:
                         task.read_responses.put(read)
                     else:
-                        connection.tasks.pop(lease_id).end_lease()
+                        self._end_lease(connection.tasks.pop(lease_id))
             for batch in response.leases:
                 self._accept_leases(connection, batch)
             for promotion in response.promotions:
@@ -126,7 +130,7 @@ class Dispatcher:
     def on_end(self, stream: Stream) -> None:
         with self._lock:
             for task in self._connections.pop(stream).tasks.values():
-                task.end_lease()
+                self._end_lease(task)
 
     def on_permanent_error(self, error: PermanentError) -> None:
         self._termination.stop_service(error)
@@ -174,11 +178,19 @@ class Dispatcher:
         except KeyError:
             return False
         result.compute_micros = round((time.monotonic() - task.start_time) * 1e6)
+        is_counted = len(result.value) >= _MIN_COUNTED_BYTES
+        if is_counted:
+            with self._lock:
+                task.counted_bytes = 0 if task.has_ended else len(result.value)
+                self._unanswered_bytes += task.counted_bytes
         self._finished_tasks.append((task, result))
         # Otherwise the slots have other work, and the timer sends many results in one message.
         if task.priority == _URGENT_PRIORITY or not any(self._queues):
             with self._lock:
                 self._send_results()
+        if is_counted:
+            with self._lock:
+                self._has_result_room.wait_for(lambda: self._unanswered_bytes < _MAX_UNANSWERED_BYTES)
         return True
 
     def wait_for_leases(self) -> None:
@@ -218,6 +230,13 @@ class Dispatcher:
     def is_drained(self) -> bool:
         with self._lock:
             return self._is_draining and not self._has_unfinished_leases()
+
+    def _end_lease(self, task: Task) -> None:
+        task.has_ended = True
+        task.read_responses.put(_LEASE_ENDED)
+        if task.counted_bytes:
+            self._unanswered_bytes -= task.counted_bytes
+            self._has_result_room.notify_all()
 
     def _has_unfinished_leases(self) -> bool:
         return bool(self._running_tasks) or any(connection.tasks for connection in self._connections.values())

@@ -29,7 +29,7 @@ class ClientOptions:
             host, _, port = endpoint.rpartition(":")
             if not host or "/" in host or not port.isdigit():
                 raise ValueError(f"each of endpoints must be HOST:PORT, got {endpoint!r}")
-        if self.timeout_s <= 0:
+        if not self.timeout_s > 0:
             raise ValueError(f"timeout_s must be positive, got {self.timeout_s}")
         if self.token is not None and self.ca_file is None:
             raise ValueError("token needs ca_file: without TLS, it would be sent unencrypted")

@@ -1,0 +1,20 @@
+"""The timeouts of the Python SDK's calls."""
+
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from factd import Client, ClientOptions
+from fakes import FakeNode
+from harness import TIMEOUT_S
+
+
+@pytest.mark.parametrize("timeout_s", [math.inf, 1e10])
+def test_timeout_beyond_the_range_of_grpc_deadlines(node: FakeNode, timeout_s: float) -> None:
+    with ThreadPoolExecutor() as executor, Client(ClientOptions(node.address, timeout_s=timeout_s)) as client:
+        assert executor.submit(client.get, "key").result(TIMEOUT_S).value == b"value"
+
+
+def test_timeout_that_is_no_number_is_refused() -> None:
+    with pytest.raises(ValueError, match="timeout_s must be positive"):
+        ClientOptions(timeout_s=math.nan)
