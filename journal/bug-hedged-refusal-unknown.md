@@ -4,11 +4,16 @@
 
 **Symptom.** `function set-version` without a worker exited with 4 instead of 5.
 
-**Cause.** By reading, the slow write had been hedged, and the first refusal ended the call while the other attempt was in flight. The new test
-reproduces that order.
+**Cause.** By reading, the slow write had been hedged, and the first refusal ended the call while the other attempt was in flight. The tests
+reproduce that order.
 
-**Fix.** While another attempt is in flight, the Java SDK retries after a permanent refusal. The last refusal is then definite.
+**An attempt that was incomplete.** The first fix retried a refused write while another attempt was in flight. It left out defines and other unary
+changes. With two attempts on one stream, each refusal also caused another retry, so one was always in flight until the timeout.
 
-**Cost.** If that attempt's node is silent, the unknown outcome is reported only when its stream is replaced.
+**Fix.** After a permanent refusal, the Java SDK retries no change, and waits for its other attempts. The refusal is definite if they are refused too.
 
-**Test.** `WriteTest.writeWhoseAttemptsAreAllRefusedHasAKnownOutcome`.
+**Cost.** If such an attempt's node is silent, the unknown outcome is reported only when its stream or connection is replaced.
+
+**Left.** Python starts a second attempt only after 2 s without an answer to a probe, and then reports any error as an unknown outcome.
+
+**Test.** `HedgedRefusalTest`.

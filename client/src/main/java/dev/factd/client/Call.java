@@ -23,6 +23,9 @@ abstract class Call<R> extends CompletableFuture<R> {
 
   volatile @Nullable FactdException lastError;
 
+  /** The attempts that have neither answered nor failed. I/O thread only. */
+  int inFlightCount;
+
   /** {@link #FINISHED}, or the count of attempts that may have applied a change. */
   private volatile int state;
 

@@ -167,6 +167,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
             Attempt<C> attempt = new Attempt<>(batch, nodeCalls, node, history, nowNanos);
             attempt.windowOffset =
                 window.recordSend(isWaiting(batch) ? 0 : nodeCalls.size(), nowNanos);
+            nodeCalls.forEach(call -> call.inFlightCount++);
             batch.attempts.add(attempt);
             getAttempts(node).add(attempt);
             node.getHealth().recordRequest(nowNanos);
@@ -197,7 +198,13 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     attempt.hasFailed = true;
     if (error instanceof PermanentException) {
       window.recordAnswer(attempt.windowOffset, nowNanos);
-      pendingCalls.failCall(attempt.batch, call, error);
+      call.lastError = error;
+    }
+    if (call.lastError instanceof PermanentException refusal) {
+      // A hedged attempt is probably refused too, which makes the outcome known.
+      if (!call.mayBeApplied() || call.inFlightCount == 0) {
+        pendingCalls.failCall(attempt.batch, call, refusal);
+      }
       return;
     }
     if (attempt.batch.getRemainingNanos(nowNanos) <= 0) {
@@ -354,6 +361,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
 
   private @Nullable C takeCall(Attempt<C> attempt, int index) {
     C call = attempt.takeCall(index);
+    if (call != null) {
+      call.inFlightCount--;
+    }
     if (attempt.isAnswered()) {
       closeAttempt(attempt);
     }
