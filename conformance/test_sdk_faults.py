@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing
 import grpc
 import pytest
 from factd import WriteOutcome
+from factd.v1.evidence_pb2 import WriteRequest
 from fakes import FakeNode, FaultProxy
 from harness import TIMEOUT_S, Driver, DriverError, create_plaintext_environment, wait_until
 
@@ -73,13 +74,41 @@ def test_published_value_waits_for_a_compare_and_set(node: FakeNode, connect: Co
     wait_until(lambda: any(write.changes[0].put.value == b"published" for write in node.writes))
 
 
-def test_put_waits_for_an_atomic_write_of_more_keys(node: FakeNode, connect: Connect) -> None:
+def test_write_names_the_unfinished_atomic_writes_of_its_keys(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     node.holds_writes = True
+
+    def wait_for_write(*keys: str) -> WriteRequest:
+        def find_writes() -> list[WriteRequest]:
+            return [write for write in node.writes if {change.put.key for change in write.changes} == set(keys)]
+
+        wait_until(find_writes)
+        return find_writes()[0]
+
+    sdk.call("start_put_all", ["rate", "first"])
+    first = wait_for_write("rate", "first")
+    sdk.call("start_put_all", ["rate", "second"])
+    second = wait_for_write("rate", "second")
+    sdk.call("publish_value", "rate", "published")
     sdk.call("start_put_all", ["first", "second"])
-    wait_until(lambda: node.writes)
-    assert_times_out(sdk, "put", "first", "overtaking")
-    assert all(len(write.changes) == 2 for write in node.writes)
+
+    assert not first.previous_sequences
+    assert list(second.previous_sequences) == [first.id.sequence]
+    assert list(wait_for_write("rate").previous_sequences) == [second.id.sequence]
+    assert sorted(wait_for_write("first", "second").previous_sequences) == [first.id.sequence, second.id.sequence]
+    node.release_writes()
+
+
+def test_write_does_not_name_an_atomic_write_that_has_timed_out(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("set_timeout", 1)
+    with pytest.raises(DriverError, match=r"^(UnknownOutcome|Retryable)"):
+        sdk.call("put_large_values", 2)
+    sdk.call("set_timeout", TIMEOUT_S)
+    node.release_writes()
+    sdk.call("put", "0", "later")
+    assert not any(write.previous_sequences for write in node.writes)
 
 
 def test_expired_value_is_not_renewed_over_a_later_write(node: FakeNode, connect: Connect) -> None:

@@ -7,13 +7,14 @@ the new y.
 
 **Cause.** The cluster skipped only the keys that a later write of the client had changed, and applied the others at a later revision.
 
-**Fix.** In both SDKs, writes overlap only if they replace the same set of keys, so an overtaken write is dropped whole. Serializing all
-writes of several keys was rejected, because the holds of a feed of `putAll` calls would add up. For older SDKs, other clients and abandoned
+**Fix.** No write overtakes a write of several keys. At first the SDKs waited for such a write unless it replaced the same keys, which made feeds time
+out. Now [the root leader orders them](bug-review-sdk-4-writes-not-coalesced.md).
+For older SDKs, other clients and abandoned
 attempts, an entry of format 3 refuses a partly overtaken write with `HISTORY_EXPIRED`, which every client already reads as "this attempt
 was not applied".
 
-**Cost.** Writes whose key sets only partly overlap take a round trip and a hold each. With the Java SDK of 0.4.0, such an overtaken write
+**Cost.** That of the ordering. With the Java SDK of 0.4.0, a partly overtaken write
 fails with `RetryableException`.
 
-**Tests.** `ChangeOrderTest.atomicWriteOverlapsOnlyWritesOfTheSameKeys`, `RootStateTest.partlyOvertakenWriteIsRefusedWholeSinceFormatThree`,
-and `test_put_waits_for_an_atomic_write_of_more_keys` in `conformance/test_sdk_faults.py`.
+**Tests.** `WriteOrderTest`, `RootStateTest.partlyOvertakenWriteIsRefusedWholeSinceFormatThree`,
+and `test_write_names_the_unfinished_atomic_writes_of_its_keys` in `conformance/test_sdk_faults.py`.

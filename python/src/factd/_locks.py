@@ -29,9 +29,6 @@ class LockSet:
     """The locks of one change."""
 
     modes: dict[Key, Mode]
-    # The hash of the keys of a write that replaces several. The cluster drops a write that a later one has overtaken,
-    # which is atomic only if both replace the same keys. So writes share a lock only if this is equal.
-    write_group: int = 0
     has_later_write: bool = False
 
 
@@ -84,7 +81,5 @@ class KeyLocks:
                 if other is locks:
                     break
                 if other.modes[key] is not mode or mode is Mode.EXCLUSIVE:
-                    return False
-                if mode is Mode.WRITE and other.write_group != locks.write_group:
                     return False
         return True

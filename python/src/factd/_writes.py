@@ -2,6 +2,7 @@
 
 import secrets
 import threading
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
@@ -9,7 +10,7 @@ from copy import copy
 from factd._calls import Call, discover_nodes
 from factd._cluster import Cluster
 from factd._locks import Key, KeyLocks, LockSet, Mode
-from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
+from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.evidence_pb2 import Change, Condition, WriteId, WriteOutcome, WriteRequest, WriteResponse
 
@@ -39,6 +40,8 @@ class Writer:
         self._first_base_revision = 0
         # The writes that are in flight, or that were abandoned and may still be applied.
         self._unresolved_count = 0
+        # For each key, the sequences of the unfinished writes that change it and another key, in ascending order.
+        self._atomic_sequences_by_key: dict[Key, list[int]] = {}
         # The deletes and redefinitions of each fact whose outcome is unknown.
         self._abandoned_ids_by_key: dict[str, list[WriteId]] = {}
 
@@ -56,7 +59,19 @@ class Writer:
                     overlaps_earlier_write=self._unresolved_count > 1,
                 )
             )
+            for key in _get_atomic_keys(request):
+                self._atomic_sequences_by_key.setdefault(key, []).append(self._last_sequence)
             return self.locks.request_locks(locks, reusable_locks)
+
+    def set_previous_sequences(self, request: WriteRequest) -> None:
+        """Call it before each attempt, so that no write overtakes one of several keys."""
+        previous_sequences = set()
+        with self._lock:
+            for change in request.changes if self._atomic_sequences_by_key else ():
+                sequences = self._atomic_sequences_by_key.get(_get_key(change), [])
+                if index := bisect_left(sequences, request.id.sequence):
+                    previous_sequences.add(sequences[index - 1])
+        request.previous_sequences[:] = previous_sequences
 
     @contextmanager
     def lock_keys(self, namespace: str, names: Iterable[str], deadline: float) -> Iterator[None]:
@@ -85,7 +100,7 @@ class Writer:
         locks = self.register_write(request)
         try:
             self.locks.wait_for_locks(locks, deadline)
-            response = self._send_attempts(request, deadline)
+            response = self._send_attempts(request, locks, deadline)
         except (PermanentError, RetryableError):
             self._resolve_write()
             raise
@@ -93,6 +108,7 @@ class Writer:
             self._record_abandoned_write(request)
             raise
         finally:
+            self._remove_atomic_write(request)
             self.locks.release_locks(locks)
         self._resolve_write()
         return response
@@ -124,13 +140,22 @@ class Writer:
         with self._lock:
             self._unresolved_count -= 1
 
-    def _send_attempts(self, request: WriteRequest, deadline: float) -> WriteResponse:
+    def _remove_atomic_write(self, request: WriteRequest) -> None:
+        keys = _get_atomic_keys(request)
+        with self._lock:
+            for key in keys:
+                self._atomic_sequences_by_key[key].remove(request.id.sequence)
+                if not self._atomic_sequences_by_key[key]:
+                    del self._atomic_sequences_by_key[key]
+
+    def _send_attempts(self, request: WriteRequest, locks: LockSet, deadline: float) -> WriteResponse:
         discover_nodes(self._cluster, deadline)
         call = Call(self._cluster, "Write", WriteResponse, deadline, is_change=True)
         while True:
             # The sequence stays, so a renewed write keeps its order.
             request.id.base_revision = self.get_base_revision()
-            response = call.send_request(request)
+            request.ClearField("previous_sequences")
+            response = call.send_request(request, lambda: self.set_previous_sequences(request))
             self.record_revision(response.revision)
             if (rejection := find_rejection(response)) is None:
                 return response
@@ -138,6 +163,11 @@ class Writer:
                 raise create_unknown_outcome(rejection)
             if response.outcome != WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
                 raise rejection
+            if locks.has_later_write and _get_atomic_keys(request):
+                raise create_unavailable(
+                    f"base_revision {request.id.base_revision} is older than the retry history,"
+                    " and a later write of this client may have changed some of the keys"
+                )
 
 
 def _create_locks(request: WriteRequest) -> LockSet:
@@ -146,8 +176,13 @@ def _create_locks(request: WriteRequest) -> LockSet:
     update_mode = Mode.BLOCKING_COMPARE_AND_SET if is_single_update else Mode.EXCLUSIVE
     for key in {("evidence", condition.key) for condition in request.conditions}:
         modes[key] = update_mode if key in modes else Mode.TEST
-    replaced_keys = frozenset(_get_key(change) for change in request.changes if not change.invalidate_fact)
-    return LockSet(modes, hash(replaced_keys) if len(replaced_keys) > 1 else 0)
+    return LockSet(modes)
+
+
+def _get_atomic_keys(request: WriteRequest) -> set[Key]:
+    """Return the keys that `request` changes, if there are several."""
+    keys = set(map(_get_key, request.changes)) if len(request.changes) > 1 else set()
+    return keys if len(keys) > 1 else set()
 
 
 def _get_key(change: Change) -> Key:

@@ -1,7 +1,5 @@
 package dev.factd.client;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import dev.factd.protocol.KeyKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +7,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,32 +16,21 @@ import org.jspecify.annotations.Nullable;
  * Each key grants its lock in the order of the requests, so there is no deadlock. Thread-safe.
  */
 final class KeyLocks {
-  /** Changes with the same instance share a lock, except for {@link #EXCLUSIVE}. */
-  record Mode(String name, Set<Key> replacedKeys) {
+  /** Changes with the same mode share a lock, except for {@link #EXCLUSIVE}. */
+  enum Mode {
+    /** A write changes the key without a condition on it. The cluster orders these writes. */
+    WRITE,
+
     /** A write has a condition on the key, and does not change it. */
-    static final Mode TEST = new Mode("test", Set.of());
+    TEST,
 
     /**
      * A blocking compare-and-set of an existing record. Two of them are on different threads, and
      * so have no order. Neither makes the cluster drop the other, whose condition fails instead.
      */
-    static final Mode BLOCKING_COMPARE_AND_SET = new Mode("compare-and-set", Set.of());
+    BLOCKING_COMPARE_AND_SET,
 
-    static final Mode EXCLUSIVE = new Mode("exclusive", Set.of());
-
-    private static final Mode SINGLE_KEY_WRITE = new Mode("write", Set.of());
-    private static final Interner<Mode> WRITE_MODES = Interners.newWeakInterner();
-
-    /**
-     * Returns the mode for the keys that a write changes without a condition on them. The cluster
-     * drops a write that a later one has overtaken. That is atomic only if both replace the same
-     * keys.
-     */
-    static Mode ofWrite(Set<Key> replacedKeys) {
-      return replacedKeys.size() <= 1
-          ? SINGLE_KEY_WRITE
-          : WRITE_MODES.intern(new Mode("write", replacedKeys));
-    }
+    EXCLUSIVE
   }
 
   /** {@code kind} is null for the name of a subscription. */
@@ -110,7 +96,6 @@ final class KeyLocks {
       }
     }
 
-    @SuppressWarnings("ReferenceEquality") // Modes are interned.
     private boolean tryGrant(Mode requestedMode) {
       if (holderCount > 0 && (requestedMode != mode || mode == Mode.EXCLUSIVE)) {
         return false;

@@ -2,21 +2,19 @@ package dev.factd.client;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
-import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
   final List<String> keys;
+  final ImmutableSet<KeyLocks.Key> changedKeys;
   final ImmutableSet<String> conditionKeys;
   final int byteCount;
   private final boolean isBlocking;
@@ -27,32 +25,25 @@ final class PendingWrite extends Call<WriteResponse> {
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
 
-  /** The attempts on open streams that have no response yet. */
-  int inFlightCount;
-
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {
     super(isSheddable);
     this.isBlocking = isBlocking;
-    this.request = request.toBuilder().clearId().build();
+    this.request = request.toBuilder().clearId().clearPreviousSequences().build();
     this.byteCount = this.request.getSerializedSize();
     this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
+    this.changedKeys =
+        ImmutableSet.copyOf(
+            Lists.transform(
+                request.getChangesList(),
+                change -> new KeyLocks.Key(ChangeKeys.getKind(change), ChangeKeys.getKey(change))));
     this.conditionKeys =
         ImmutableSet.copyOf(Lists.transform(request.getConditionsList(), Condition::getKey));
   }
 
   Map<KeyLocks.Key, KeyLocks.Mode> getLockModes() {
     Map<KeyLocks.Key, KeyLocks.Mode> modes = new HashMap<>();
-    Set<KeyLocks.Key> replacedKeys = new HashSet<>();
-    for (Change change : request.getChangesList()) {
-      KeyLocks.Key key = new KeyLocks.Key(ChangeKeys.getKind(change), ChangeKeys.getKey(change));
-      modes.put(key, KeyLocks.Mode.EXCLUSIVE);
-      if (!change.hasInvalidateFact()) {
-        replacedKeys.add(key);
-      }
-    }
-    KeyLocks.Mode writeMode = KeyLocks.Mode.ofWrite(replacedKeys);
-    modes.replaceAll((key, placeholder) -> writeMode);
+    changedKeys.forEach(key -> modes.put(key, KeyLocks.Mode.WRITE));
     boolean isSingleUpdate =
         keys.size() == 1
             && request.getConditionsCount() == 1

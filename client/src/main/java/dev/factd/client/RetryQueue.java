@@ -2,7 +2,6 @@ package dev.factd.client;
 
 import static dev.factd.client.OverloadDetector.MAX_BURST_NANOS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -54,7 +53,12 @@ final class RetryQueue<C extends Call<?>> {
   private final SendWindow window;
   private final Queue<Retry<C>> delayedRetries =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
-  private final Queue<Retry<C>> dueRetries = new ArrayDeque<>();
+
+  /** The oldest call goes first, because the cluster may defer later writes until it arrives. */
+  private final Queue<Retry<C>> dueRetries =
+      new PriorityQueue<>(
+          (first, second) -> Long.signum(first.batch.startNanos - second.batch.startNanos));
+
   private int callCount;
   private long sendNanos;
   private long overloadStartNanos;

@@ -37,6 +37,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private final long clientId = new SecureRandom().nextLong() | 1;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Map<NodeConnection, WriteStream> streams = new HashMap<>();
+  final WritePredecessors predecessors = new WritePredecessors();
   private final KeyLocks locks;
   private final AbandonedWrites abandonedWrites;
   private final WriteOverlaps overlaps = new WriteOverlaps();
@@ -166,6 +167,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
             .setBaseRevision(cluster.getRevision())
             .setOverlapsEarlierWrite(overlaps.addWrite(write));
     write.request = write.request.toBuilder().setId(id).build();
+    predecessors.addWrite(write);
   }
 
   private void unregisterWrite(PendingWrite write, boolean isOutcomeUnknown) {
@@ -173,6 +175,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return;
     }
     overlaps.removeWrite(write, isOutcomeUnknown);
+    predecessors.removeWrite(write);
     write.sequence = 0;
   }
 }

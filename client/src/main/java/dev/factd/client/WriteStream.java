@@ -45,8 +45,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       if (write.recordChangeSent()) {
         sequences.add(write.sequence);
         writesBySequence.put(write.sequence, new SentWrite(attempt, index, write));
-        write.inFlightCount++;
-        message.addRequests(write.request);
+        message.addRequests(pipeline.predecessors.createRequest(write));
         byteCount += write.byteCount;
       }
       if (byteCount >= TARGET_MESSAGE_BYTES || index == writes.size() - 1) {
@@ -76,7 +75,6 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
       // A response does not name its attempt. Only a failure of the newest one causes a retry.
       SentWrite sent = candidates.remove(candidates.size() - 1);
-      sent.write().inFlightCount--;
       if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
@@ -99,7 +97,6 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
     List<SentWrite> unanswered = List.copyOf(writesBySequence.values());
     writesBySequence.clear();
     for (SentWrite sent : unanswered) {
-      sent.write().inFlightCount--;
       if (isStreamRejected) {
         sent.write().recordChangeRefused();
       }
@@ -110,12 +107,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   private void removeUnansweredWrites(Attempt<PendingWrite> attempt, List<Long> sequences) {
     if (!attempt.isAnswered()) {
       for (Long sequence : sequences) {
-        for (SentWrite sent : List.copyOf(writesBySequence.get(sequence))) {
-          if (sent.attempt().equals(attempt)) {
-            writesBySequence.remove(sequence, sent);
-            sent.write().inFlightCount--;
-          }
-        }
+        writesBySequence.get(sequence).removeIf(sent -> sent.attempt().equals(attempt));
       }
     }
   }
@@ -129,11 +121,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       write.recordChangeRefused();
     }
     if (response.hasError()) {
-      FactdException error = refusals.getException(detail.getCode(), detail.getMessage());
-      // Failing now would make the outcome unknown, although the hedge is probably refused too.
-      return error instanceof PermanentException && write.inFlightCount > 0
-          ? refusals.getException(ErrorCode.ERROR_CODE_UNAVAILABLE, detail.getMessage())
-          : error;
+      return refusals.getException(detail.getCode(), detail.getMessage());
     }
     return switch (response.getOutcome()) {
       case WRITE_OUTCOME_HISTORY_EXPIRED -> {

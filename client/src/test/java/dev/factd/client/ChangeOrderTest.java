@@ -1,8 +1,8 @@
 package dev.factd.client;
 
+import static dev.factd.client.WriteTest.createError;
 import static dev.factd.client.WriteTest.createOutcome;
 import static dev.factd.client.WriteTest.respond;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,12 +11,12 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponses;
-import dev.factd.testsupport.OpenBugException;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A change waits for the earlier changes of its keys. To see that one was not sent, a test makes a
@@ -53,25 +52,23 @@ class ChangeOrderTest extends ClientTestBase {
     assertThat(takeChange().getDeleteEvidence()).isEqualTo("marker");
   }
 
+  private List<Long> takePreviousSequences() throws InterruptedException {
+    return cluster.writes.takeExchange().request().getRequests(0).getPreviousSequencesList();
+  }
+
+  /** The cluster orders such writes, so they need not wait for each other's holds here. */
   @Test
-  @ExpectedToFail(
-      value = "Writes whose key sets partly overlap are sent one at a time, so each takes a hold",
-      withExceptions = OpenBugException.class)
   void waitingWritesWithDifferentKeysShareAHold() throws Exception {
     var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
-    var earlier = cluster.writes.takeExchange();
+    assertThat(takePreviousSequences()).isEmpty();
     unused = async.putAll(Map.of("rate", VALUE, "second", VALUE));
-    unused = async.putAll(Map.of("rate", VALUE, "third", VALUE));
-
-    applyWrites(earlier);
-
-    List<String> keys =
-        cluster.writes.takeExchange().request().getRequestsList().stream()
-            .flatMap(write -> write.getChangesList().stream())
-            .map(change -> change.getPut().getKey())
-            .toList();
-    assertThat(keys).contains("second");
-    assertBugIsFixed(() -> assertThat(keys).contains("third"));
+    assertThat(takePreviousSequences()).containsExactly(1L);
+    unused = async.put("rate", VALUE);
+    assertThat(takePreviousSequences()).containsExactly(2L);
+    unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
+    assertThat(takePreviousSequences()).containsExactlyInAnyOrder(1L, 2L);
+    unused = async.deleteFact("rate");
+    assertThat(takePreviousSequences()).isEmpty();
   }
 
   @Test
@@ -110,18 +107,21 @@ class ChangeOrderTest extends ClientTestBase {
   }
 
   @Test
-  void atomicWriteOverlapsOnlyWritesOfTheSameKeys() throws Exception {
-    var unused = async.putAll(Map.of("first", VALUE, "second", VALUE));
-    var earlier = cluster.writes.takeExchange();
-    unused = async.putAll(Map.of("second", VALUE, "first", VALUE));
-    var later = cluster.writes.takeExchange();
-    unused = async.delete("first");
-    assertNoWriteWasSent();
+  void retryOmitsAPreviousWriteThatHasFailed() throws Exception {
+    var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
+    cluster.writes.takeExchange();
+    var refused = async.putAll(Map.of("rate", VALUE, "second", VALUE));
+    var refusedAttempt = cluster.writes.takeExchange();
+    unused = async.delete("rate");
+    var deferredAttempt = cluster.writes.takeExchange();
 
-    applyWrites(later);
-    applyWrites(earlier);
+    respond(refusedAttempt, createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+    assertThatThrownBy(refused::join).hasCauseInstanceOf(PermanentException.class);
+    respond(deferredAttempt, createError(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN));
 
-    assertThat(takeChange().getDeleteEvidence()).isEqualTo("first");
+    assertThat(deferredAttempt.request().getRequests(0).getPreviousSequencesList())
+        .containsExactly(2L);
+    assertThat(takePreviousSequences()).containsExactly(1L);
   }
 
   @Test

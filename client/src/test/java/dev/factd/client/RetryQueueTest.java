@@ -2,6 +2,8 @@ package dev.factd.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,23 @@ class RetryQueueTest {
     runTicks(100, true);
     assertThat(sentCount).isEqualTo(CALL_COUNT);
     assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void dueRetryOfTheOldestCallGoesFirst() {
+    Batch<PendingLookup> oldest = createBatch();
+    runTicks(TICK_MILLIS, false);
+    addFailedCalls(true);
+    runTicks(1_000, false);
+    queue.addCall(
+        queue.addRetry(oldest, AttemptHistory.EMPTY.addDelay(), true, nowNanos),
+        new PendingLookup("key", true));
+    List<Batch<PendingLookup>> sentBatches = new ArrayList<>();
+
+    queue.sendRetries(
+        nowNanos + TimeUnit.SECONDS.toNanos(1), (batch, calls, history) -> sentBatches.add(batch));
+
+    assertThat(sentBatches).first().isSameAs(oldest);
   }
 
   @Test

@@ -52,7 +52,7 @@ class WriteTest extends ClientTestBase {
     return WriteResponse.newBuilder().setOutcome(outcome).setRevision(500);
   }
 
-  private static WriteResponse.Builder createError(ErrorCode code) {
+  static WriteResponse.Builder createError(ErrorCode code) {
     return WriteResponse.newBuilder()
         .setError(ErrorDetail.newBuilder().setCode(code).setMessage("test error"));
   }
@@ -80,27 +80,6 @@ class WriteTest extends ClientTestBase {
     assertThat(getId(retry)).isEqualTo(getId(first));
     respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED));
     assertThat(future.get().getOutcome()).isEqualTo(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED);
-  }
-
-  @Test
-  void writeWhoseAttemptsAreAllRefusedHasAKnownOutcome() throws Exception {
-    var refusal = createError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION);
-    var first = new CompletableFuture<FakeEndpoint.Exchange<WriteRequests, WriteResponses>>();
-    CountDownLatch laterRefusals = new CountDownLatch(2);
-    cluster.writes.setHandler(
-        exchange -> {
-          if (!first.complete(exchange)) {
-            respond(exchange, refusal.clone());
-            laterRefusals.countDown();
-          }
-        });
-    var future = connectClient().async().put("key", VALUE);
-    cluster.leaderId = (first.get().nodeId() + 1) % 3;
-    assertThat(laterRefusals.await(30, TimeUnit.SECONDS)).isTrue();
-
-    respond(first.get(), refusal.clone());
-
-    assertThatThrownBy(future::join).hasCauseInstanceOf(PermanentException.class);
   }
 
   @Test

@@ -80,8 +80,14 @@ public final class Requests {
   public static void checkWrite(WriteRequest request) {
     require(request.getChangesCount() > 0, "changes is empty");
     require(!request.hasId() || request.getId().getClientId() != 0, "id.client_id is 0");
-    checkBatch("changes", request.getChangesCount(), request);
-    checkBatch("conditions", request.getConditionsCount(), request);
+    checkPreviousSequences(request);
+    // An SDK adds the sequences to a write whose size it has already accepted.
+    WriteRequest content =
+        request.getPreviousSequencesCount() == 0
+            ? request
+            : request.toBuilder().clearPreviousSequences().build();
+    checkBatch("changes", request.getChangesCount(), content);
+    checkBatch("conditions", request.getConditionsCount(), content);
     request.getConditionsList().forEach(condition -> checkKey("condition key", condition.getKey()));
     for (Change change : request.getChangesList()) {
       switch (change.getChangeCase()) {
@@ -103,6 +109,17 @@ public final class Requests {
       } else {
         checkKey("key", ChangeKeys.getKey(change));
       }
+    }
+  }
+
+  private static void checkPreviousSequences(WriteRequest request) {
+    int count = request.getPreviousSequencesCount();
+    checkLimit("the number of previous_sequences", count, request.getChangesCount());
+    for (int index = 0; index < count; index++) {
+      require(
+          Long.compareUnsigned(request.getPreviousSequences(index), request.getId().getSequence())
+              < 0,
+          "previous_sequences has a value that is not less than id.sequence");
     }
   }
 }

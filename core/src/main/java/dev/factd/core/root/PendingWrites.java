@@ -5,6 +5,7 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The writes of this node's clients. Each is sent to the root leader until this node applies it
@@ -46,21 +48,26 @@ final class PendingWrites {
   private final EventLoop loop;
   private final ScanPacer scanPacer;
   private final Predicate<WriteRequests> sender;
+  private final Predicate<WriteId> hasResult;
   private final Long2ObjectLinkedOpenHashMap<Write> writes = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Write> unsent = new ArrayList<>();
 
   /** {@code sender} returns false if no root leader is known. */
-  PendingWrites(EventLoop loop, Predicate<WriteRequests> sender) {
+  PendingWrites(EventLoop loop, Predicate<WriteRequests> sender, Predicate<WriteId> hasResult) {
     this.loop = loop;
     this.sender = sender;
+    this.hasResult = hasResult;
     this.scanPacer = new ScanPacer(loop.getNanoTime());
   }
 
   void addWrite(
       WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
-    Write write =
-        writes.computeIfAbsent(
-            WriteHistory.identify(request.getId()), _ -> new Write(request, loop.getNanoTime()));
+    long identity = WriteHistory.identify(request.getId());
+    Write write = writes.get(identity);
+    if (write == null || write.futures.isEmpty()) {
+      write = new Write(request, loop.getNanoTime());
+      writes.put(identity, write);
+    }
     write.futures.add(future);
     write.cancellations.add(cancellation);
     queueSend(write);
@@ -98,9 +105,25 @@ final class PendingWrites {
         writes.remove(WriteHistory.identify(write.request.getId()));
         failWrite(write, "no root leader committed the write in time");
       } else if (now - write.resendNanos >= 0) {
-        queueSend(write);
+        if (write.futures.isEmpty()) {
+          writes.remove(WriteHistory.identify(write.request.getId()));
+        } else if (now - write.arrivalNanos > UNSENT_TIMEOUT_NANOS
+            && lacksPreviousWrite(write.request)) {
+          // It stays for a while without futures, so that its successors wait for its retry.
+          failWrite(write, "a write in previous_sequences has not arrived");
+          write.resendNanos = now + UNSENT_TIMEOUT_NANOS;
+        } else {
+          queueSend(write);
+        }
       }
     }
+  }
+
+  /** Only the client knows whether such a write has failed, and its retry then omits it. */
+  private boolean lacksPreviousWrite(WriteRequest request) {
+    return IntStream.range(0, request.getPreviousSequencesCount())
+        .mapToObj(index -> WriteSequencer.getPreviousId(request, index))
+        .anyMatch(id -> !writes.containsKey(WriteHistory.identify(id)) && !hasResult.test(id));
   }
 
   private static void failWrite(Write write, String message) {

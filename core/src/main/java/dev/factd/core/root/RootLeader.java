@@ -22,14 +22,12 @@ final class RootLeader {
 
   final long term;
   final WriteCoalescer coalescer;
+  private final WriteSequencer sequencer;
   private final ConsensusGroup group;
   private final EventLoop loop;
   private final Pacing pacing;
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
-
-  // Writes that are held or in flight. Their origins resend them until they are applied.
-  private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
 
   // The writes of one element must share a revision.
   private final ArrayDeque<List<LoggedWrite>> unsentGroups = new ArrayDeque<>();
@@ -48,6 +46,7 @@ final class RootLeader {
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
+    this.sequencer = new WriteSequencer(state::hasResult, coalescer::submitWrite);
   }
 
   /** Whether a log entry only reserves its index, and so is no revision. */
@@ -57,9 +56,8 @@ final class RootLeader {
 
   /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
   void submitWrite(WriteRequest request) {
-    if (unsentBytes < MAX_QUEUED_BYTES
-        && queuedIdentities.add(WriteHistory.identify(request.getId()))) {
-      coalescer.submitWrite(request);
+    if (unsentBytes < MAX_QUEUED_BYTES) {
+      sequencer.submitWrite(request);
     }
   }
 
@@ -82,7 +80,7 @@ final class RootLeader {
   }
 
   void onWriteApplied(WriteRequest request) {
-    queuedIdentities.remove(WriteHistory.identify(request.getId()));
+    sequencer.onWriteApplied(request);
   }
 
   private void addWrites(List<LoggedWrite> writes) {

@@ -89,7 +89,7 @@ public final class RootReplica implements StateMachine {
     this.exchangeAdvance = new CoalescedTask(loop, exchange::advance);
     this.barrier = exchange.barrier;
     this.leaderTicker = new LeaderTicker(directory, sender);
-    this.pendingWrites = new PendingWrites(loop, this::sendWrites);
+    this.pendingWrites = new PendingWrites(loop, this::sendWrites, state::hasResult);
     directory.addListener(
         groupId -> {
           if (groupId == LeaderDirectory.ROOT_GROUP) {

@@ -64,6 +64,10 @@ final class RootState {
     return entry.getLayout().getGeneration() == layout.getGeneration() + 1;
   }
 
+  boolean hasResult(WriteId id) {
+    return history.findResult(id) != null;
+  }
+
   Applied applyEntry(long revision, RootEntry entry) {
     isFormatOne = entry.getFormatVersion() == 0;
     isBeforeFormatThree = entry.getFormatVersion() < 3;
