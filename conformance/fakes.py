@@ -23,27 +23,63 @@ from factd.v1.evidence_pb2 import (
 )
 from factd.v1.facts_pb2 import DefineRequest, DefineResponse, ScanFactsRequest, ScanFactsResponse
 from factd.v1.notices_pb2 import ConsumeRequest, ConsumeResponse, Notice, NoticeBatch, SubscriptionIdentity
-from harness import TIMEOUT_S
+from harness import wait_until
 
 EPOCH_HEADER = "factd-recovery-epoch"
 
 
-@dataclass
-class ConsumerStream:
-    acknowledged_versions: list[int] = field(default_factory=list)
+@dataclass(eq=False)
+class _ConsumerStream:
+    epoch: int
     # None ends the stream.
     responses: SimpleQueue[ConsumeResponse | None] = field(default_factory=SimpleQueue)
 
-    def send_notices(self, *versions: int, subscription_id: int = 1, padding: str = "") -> None:
+
+class FakeOutbox:
+    """Repeats the unacknowledged notices on each new stream, as a node does. An SDK may reopen one at any time."""
+
+    def __init__(self) -> None:
+        self.acknowledged_versions: list[int] = []
+        self.stream_count = 0
+        # The highest version that has passed flow control.
+        self.sent_version = 0
+        self._lock = threading.Lock()
+        self._streams: list[_ConsumerStream] = []
+        self._responses: list[tuple[int, ConsumeResponse]] = []
+
+    def send_notices(self, *versions: int, subscription_id: int = 1, padding: str = "", epoch: int = 0) -> None:
+        """Only the streams that were opened in recovery epoch `epoch` get the batch."""
         notices = [Notice(key="key", version=version, value=str(version).encode()) for version in versions]
         for notice in notices:
             notice.inputs.add(key=padding)
-        self.responses.put(
-            ConsumeResponse(
-                batches=[NoticeBatch(notices=notices, last_version=versions[-1])] if versions else [],
-                subscriptions=[SubscriptionIdentity(id=subscription_id)],
-            )
+        response = ConsumeResponse(
+            batches=[NoticeBatch(notices=notices, last_version=versions[-1])],
+            subscriptions=[SubscriptionIdentity(id=subscription_id)],
         )
+        with self._lock:
+            self._responses.append((epoch, response))
+            for stream in self._streams:
+                if stream.epoch == epoch:
+                    stream.responses.put(response)
+
+    def wait_for_acknowledgement(self, version: int) -> None:
+        wait_until(lambda: version in self.acknowledged_versions)
+
+    def wait_for_stream(self, previous_count: int = 0) -> None:
+        wait_until(lambda: self.stream_count > previous_count)
+
+    def end_streams(self) -> None:
+        with self._lock:
+            while self._streams:
+                self._streams.pop().responses.put(None)
+
+    def add_stream(self, stream: _ConsumerStream) -> None:
+        with self._lock:
+            self._streams.append(stream)
+            self.stream_count += 1
+            for epoch, response in self._responses:
+                if epoch == stream.epoch and response.batches[0].last_version not in self.acknowledged_versions:
+                    stream.responses.put(response)
 
 
 class FakeNode:
@@ -56,17 +92,21 @@ class FakeNode:
         # If set, the node refuses every read and write, as if it were cut off from its peers.
         self.is_partitioned = False
         self.rejects_token = False
+        # The nodes whose calls this one serves as their relay.
+        self.relayed_ids: set[int] = set()
+        self.relayed_stream_ids: set[int] = set()
         self.rejection_count = 0
         self.holds_writes = False
         self.writes: list[WriteRequest] = []
         self.defines: list[DefineRequest] = []
-        # The first defines fail with these. None lets one succeed. gRPC's own statuses have no epoch.
-        self.define_failures: list[grpc.StatusCode | None] = []
+        # The defines fail with these, and the last one repeats. None lets one succeed.
+        # gRPC's own statuses have no epoch.
+        self.define_failures: list[grpc.StatusCode | None] = [None]
         self.has_trailers = True
+        self.outbox = FakeOutbox()
         self._held_writes: list[tuple[WriteRequest, SimpleQueue[WriteResponse | None]]] = []
         self._stream_generation = 0
         self._lock = threading.Lock()
-        self._consumer_streams: SimpleQueue[ConsumerStream] = SimpleQueue()
         unary_handlers: dict[str, Callable[[bytes, Any], Any]] = {
             "GetTopology": lambda *_: self.topology,
             "GetNodeStatus": lambda *_: NodeStatus(topology=self.topology),
@@ -96,9 +136,6 @@ class FakeNode:
         topology.revision += 1
         self.topology = topology
 
-    def take_consumer_stream(self) -> ConsumerStream:
-        return self._consumer_streams.get(timeout=TIMEOUT_S)
-
     def stall_streams(self) -> None:
         """Ignore the requests of the open streams, as a paused node behind a gRPC load balancer does."""
         self._stream_generation += 1
@@ -114,13 +151,15 @@ class FakeNode:
         self._server.stop(None)
 
     def _wrap_unary(self, handler: Callable[[bytes, Any], Any]) -> Any:
-        node_id = str(self.topology.node_id)
-
         def handle_call(payload: bytes, context: Any) -> bytes:
             if self.rejects_token:
                 self.rejection_count += 1
                 context.abort(grpc.StatusCode.UNAUTHENTICATED, "unknown token")
-            if dict(context.invocation_metadata()).get("factd-node-id", node_id) != node_id:
+            node_id = self.topology.node_id
+            if int(dict(context.invocation_metadata()).get("factd-node-id", node_id)) not in {
+                node_id,
+                *self.relayed_ids,
+            }:
                 context.abort(grpc.StatusCode.UNAVAILABLE, "this node does not relay")
             metadata = [(EPOCH_HEADER, str(self.epoch))]
             context.send_initial_metadata(metadata)
@@ -148,7 +187,7 @@ class FakeNode:
     def _define(self, payload: bytes, context: Any) -> DefineResponse:
         with self._lock:
             self.defines.append(DefineRequest.FromString(payload))
-            code = self.define_failures.pop(0) if self.define_failures else None
+            code = self.define_failures[: len(self.defines)][-1]
         if code:
             context.abort(code, "scripted failure")
         return DefineResponse()
@@ -182,17 +221,22 @@ class FakeNode:
             yield WriteResponses(responses=[response] if response.sequence else []).SerializeToString()
 
     def _consume(self, messages: Iterator[ConsumeRequest], context: Any) -> Iterator[bytes]:
-        stream = ConsumerStream()
+        stream = _ConsumerStream(self.epoch)
+        target_id = int(dict(context.invocation_metadata()).get("factd-node-id", self.topology.node_id))
+        if target_id != self.topology.node_id:
+            self.relayed_stream_ids.add(target_id)
 
         def accept_request(request: ConsumeRequest) -> None:
             if request.is_probe:
                 stream.responses.put(ConsumeResponse())
             if request.HasField("hello"):
-                self._consumer_streams.put(stream)
-            stream.acknowledged_versions.extend(item.version for item in request.acknowledgements)
+                self.outbox.add_stream(stream)
+            self.outbox.acknowledged_versions.extend(item.version for item in request.acknowledgements)
 
         for response in self._run_stream(messages, accept_request, stream.responses, context):
             yield response.SerializeToString()
+            for batch in response.batches:
+                self.outbox.sent_version = max(self.outbox.sent_version, batch.last_version)
 
     def _run_stream(
         self, requests: Iterator[Any], handler: Callable[[Any], None], responses: SimpleQueue[Any], context: Any

@@ -184,26 +184,26 @@ def test_deposed_leader_delivers_no_older_notice(node: FakeNode, second_node: Fa
         member.set_members(node.address, second_node.address)
     sdk = connect(node.address)
     sdk.call("start_consumer", "name", False)
-    old_leader, new_leader = node.take_consumer_stream(), second_node.take_consumer_stream()
+    old_leader, new_leader = node.outbox, second_node.outbox
     new_leader.send_notices(1, 2, 3)
-    wait_until(lambda: 3 in new_leader.acknowledged_versions)
+    new_leader.wait_for_acknowledgement(3)
     old_leader.send_notices(1, 2)
-    wait_until(lambda: 2 in old_leader.acknowledged_versions)
+    old_leader.wait_for_acknowledgement(2)
     old_leader.send_notices(3, 4)
-    wait_until(lambda: 4 in old_leader.acknowledged_versions)
+    old_leader.wait_for_acknowledgement(4)
     assert sdk.call("get_notices") == ["key=1", "key=2", "key=3", "key=4"]
 
 
 def test_consumer_of_a_recreated_subscription_stops(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     sdk.call("start_consumer", "name", False)
-    stream = node.take_consumer_stream()
-    stream.send_notices(subscription_id=10)
-    stream.responses.put(None)
-    node.take_consumer_stream().send_notices(7, subscription_id=20)
+    node.outbox.send_notices(1, subscription_id=10)
+    node.outbox.wait_for_acknowledgement(1)
+    node.outbox.end_streams()
+    node.outbox.send_notices(7, subscription_id=20)
     with pytest.raises(DriverError, match=r"^Permanent.*deleted and created again"):
         sdk.call("wait_for_consumer")
-    assert sdk.call("get_notices") == []
+    assert sdk.call("get_notices") == ["key=1"]
 
 
 def test_topology_of_another_cluster_is_not_used(node: FakeNode, connect: Connect) -> None:
@@ -229,15 +229,13 @@ def test_answer_of_an_older_recovery_epoch_is_discarded(node: FakeNode, connect:
 def test_open_stream_of_an_older_recovery_epoch_is_replaced(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     sdk.call("start_consumer", "name", False)
-    stream = node.take_consumer_stream()
-    stream.send_notices(1)
-    wait_until(lambda: stream.acknowledged_versions)
+    node.outbox.send_notices(1)
+    node.outbox.wait_for_acknowledgement(1)
     node.epoch = 7
     sdk.call("get", "key")
-    stream.send_notices(2)
-    stream = node.take_consumer_stream()
-    stream.send_notices(8)
-    wait_until(lambda: stream.acknowledged_versions)
+    node.outbox.send_notices(2, epoch=0)
+    node.outbox.send_notices(8, epoch=7)
+    node.outbox.wait_for_acknowledgement(8)
     assert sdk.call("get_notices") == ["key=1", "key=8"]
 
 
@@ -247,11 +245,11 @@ def test_consumer_finds_a_member_that_its_endpoint_does_not_know(
     for member in (node, second_node):
         member.set_members(node.address, second_node.address)
     connect(node.address).call("start_consumer", "name", False)
-    second_node.take_consumer_stream()
+    second_node.outbox.wait_for_stream()
     added_node = stack.enter_context(closing(FakeNode(2)))
     for member in (added_node, second_node):
         member.set_members(node.address, second_node.address, added_node.address)
-    added_node.take_consumer_stream()
+    added_node.outbox.wait_for_stream()
 
 
 def test_consumer_waits_for_a_node_that_lacks_its_token(
@@ -264,9 +262,8 @@ def test_consumer_waits_for_a_node_that_lacks_its_token(
     sdk.call("start_consumer", "name", False)
     wait_until(lambda: second_node.rejection_count >= 2)
     second_node.rejects_token = False
-    stream = second_node.take_consumer_stream()
-    stream.send_notices(1)
-    wait_until(lambda: stream.acknowledged_versions)
+    second_node.outbox.send_notices(1)
+    second_node.outbox.wait_for_acknowledgement(1)
 
 
 def test_idle_client_learns_of_added_nodes(
@@ -287,26 +284,27 @@ def test_blocked_handler_pauses_its_stream(node: FakeNode, connect: Connect) -> 
     sdk = connect(node.address)
     sdk.call("block_handler")
     sdk.call("start_consumer", "name", False)
-    stream = node.take_consumer_stream()
+    node.outbox.wait_for_stream()
     for version in range(1, 301):
-        stream.send_notices(version, padding="x" * 1_000_000)
+        node.outbox.send_notices(version, padding="x" * 1_000_000)
     # Only an SDK that keeps reading can fail here, and a longer wait would not change that.
     time.sleep(3)
-    assert stream.responses.qsize() > 100
+    assert node.outbox.sent_version < 200
     sdk.call("release_handler")
-    wait_until(lambda: 300 in stream.acknowledged_versions)
+    node.outbox.wait_for_acknowledgement(300)
 
 
 def test_stalled_streams_are_replaced_although_their_connection_works(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     sdk.call("start_consumer", "name", False)
-    node.take_consumer_stream()
+    node.outbox.wait_for_stream()
     sdk.call("publish_value", "key", "first")
     wait_until(lambda: node.writes)
+    stream_count = node.outbox.stream_count
     node.stall_streams()
     sdk.call("publish_value", "key", "second")
     wait_until(lambda: any(write.changes[0].put.value == b"second" for write in node.writes))
-    node.take_consumer_stream()
+    node.outbox.wait_for_stream(stream_count)
 
 
 def test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off(
@@ -326,10 +324,11 @@ def test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off(
 def test_silent_connection_is_replaced(node: FakeNode, proxy: FaultProxy, connect: Connect) -> None:
     sdk = connect(proxy.address)
     sdk.call("start_consumer", "name", False)
-    node.take_consumer_stream()
+    node.outbox.wait_for_stream()
+    stream_count = node.outbox.stream_count
     proxy.freeze_connections()
     assert sdk.call("get", "key") == "value"
-    node.take_consumer_stream()
+    node.outbox.wait_for_stream(stream_count)
 
 
 def test_streams_open_although_every_new_connection_is_slow(

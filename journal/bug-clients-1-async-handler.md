@@ -9,6 +9,6 @@
 **Fix.** `consume` raises `TypeError` for such a function. A handler that returns a coroutine or a generator stops the consumer before the
 acknowledgement.
 
-**Cost.** None.
+**Cost.** A program that passed such a handler now fails, and must pass a blocking one.
 
 **Tests.** `conformance/test_python_consumer.py`.

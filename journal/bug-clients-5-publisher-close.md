@@ -8,6 +8,6 @@
 
 **Fix.** It refuses them first.
 
-**Cost.** None.
+**Cost.** A `publish` that races with `close` raises an error.
 
 **Tests.** `conformance/test_python_publisher.py`.

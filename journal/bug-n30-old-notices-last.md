@@ -9,7 +9,7 @@ values.
 
 **Fix.** Both skip the notices at or below a shard's delivered version, and still acknowledge the batch.
 
-**Cost.** None.
+**Cost.** One version for each shard in each consumer.
 
 **Tests.** `test_deposed_leader_delivers_no_older_notice` in `conformance/test_sdk_faults.py`, and
 `examples/typescript/src/subscriber.test.ts`.

@@ -9,7 +9,7 @@
 **Fix.** Every response passes through `ClusterIdentity`, which turns a topology or status with another uid into UNAVAILABLE. Such a node no
 longer counts as connected. The commands that read a topology use the same path.
 
-**Cost.** None.
+**Cost.** A client must be created again if its cluster is founded again.
 
 **Tests.** `ResponseOriginTest.topologyAndStatusOfAnotherClusterAreRefused`, and `test_topology_of_another_cluster_is_not_used` in
 `conformance/test_sdk_faults.py`.

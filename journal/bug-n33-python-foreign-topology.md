@@ -8,6 +8,6 @@
 
 **Fix.** A topology with another uid is a failed call (`ClusterIdentity`).
 
-**Cost.** None.
+**Cost.** A client must be created again if its cluster is founded again.
 
 **Tests.** `test_topology_of_another_cluster_is_not_used` in `conformance/test_sdk_faults.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** An error after the first batch is an `UnknownOutcomeError`.
 
-**Cost.** None.
+**Cost.** A caller that handled `PermanentError` now gets `UnknownOutcomeError` for a later batch.
 
 **Tests.** `test_partly_applied_bulk_define_is_an_unknown_outcome` in `conformance/test_sdk_faults.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The relay shuts down a channel that has been connecting for 6 s.
 
-**Cost.** None.
+**Cost.** A relay cannot use a link whose handshake always takes over 6 s.
 
 **Tests.** `GrpcServerTest.relayReplacesAConnectionWhoseHandshakeNeverEnds`.

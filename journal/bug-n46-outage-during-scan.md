@@ -8,6 +8,6 @@
 
 **Fix.** A scan's iterator reads a failed page again, and the consumer repeats it after a `RetryableException`.
 
-**Cost.** None.
+**Cost.** During an outage, such a consumer waits without a limit, and reports nothing.
 
 **Tests.** `NoticeConsumerTest.scanContinuesAfterItsPageHasTimedOut`.

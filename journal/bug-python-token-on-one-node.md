@@ -8,6 +8,6 @@
 
 **Fix.** A rejected probe of one node is retried. The stream's own rejection, and one by the preferred node, still stop the service.
 
-**Cost.** None.
+**Cost.** If one node never gets the token, its shards are not served, and only the log says so.
 
 **Tests.** `test_consumer_waits_for_a_node_that_lacks_its_token` in `conformance/test_sdk_faults.py`.
