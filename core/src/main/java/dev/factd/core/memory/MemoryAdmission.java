@@ -22,7 +22,6 @@ public final class MemoryAdmission {
   private static final long MAX_LOG_BYTES = 32 << 20;
   // A node has about three copies of an unapplied entry, which then take a tenth of its heap.
   private static final int LOG_HEAP_DIVISOR = 32;
-  private static final int HINT_HEAP_DIVISOR = 16;
 
   /**
    * {@code isTemporary} if the step fits unless unreported steps or unconfirmed bytes take the
@@ -51,7 +50,7 @@ public final class MemoryAdmission {
   private MemorySize unreportedSize = MemorySize.ZERO;
   private int nodeCount;
   private volatile long maxLogBytes = MAX_LOG_BYTES;
-  private volatile long maxHintBytes = Long.MAX_VALUE;
+  private final HeapBudgets budgets = new HeapBudgets();
 
   /** Call once in each heartbeat interval. {@code replicaCount} is that of this node. */
   public synchronized void update(MemoryReports reports, int replicaCount) {
@@ -73,7 +72,7 @@ public final class MemoryAdmission {
     maxLogBytes =
         Math.clamp(
             heapBytes / LOG_HEAP_DIVISOR / Math.max(1, replicaCount), MIN_LOG_BYTES, MAX_LOG_BYTES);
-    maxHintBytes = heapBytes / HINT_HEAP_DIVISOR / Math.max(1, replicaCount);
+    budgets.update(heapBytes, replicaCount);
     endedSizes.add(endedSize);
     endedSize = MemorySize.ZERO;
     if (endedSizes.size() > UNREPORTED_UPDATE_COUNT) {
@@ -86,9 +85,8 @@ public final class MemoryAdmission {
     return maxLogBytes;
   }
 
-  /** Returns the bytes that one shard's leader may use for the predicted inputs of its repairs. */
-  public long getMaxHintBytes() {
-    return maxHintBytes;
+  public HeapBudgets getBudgets() {
+    return budgets;
   }
 
   /** Whether any node refuses new data. */

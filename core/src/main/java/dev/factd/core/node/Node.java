@@ -295,7 +295,10 @@ public final class Node implements NodeApi {
   @Override
   public Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink) {
     return member.health.workers.monitorStream(
-        sink, monitored -> new WorkStream(member.shards, member.loop, monitored));
+        sink,
+        monitored ->
+            new WorkStream(
+                member.shards, member.loop, member.getMemoryAdmission().getBudgets(), monitored));
   }
 
   @Override

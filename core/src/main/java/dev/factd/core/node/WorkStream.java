@@ -1,10 +1,10 @@
 package dev.factd.core.node;
 
-import dev.factd.core.admission.Admission;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.FunctionOffer;
@@ -28,13 +28,14 @@ final class WorkStream implements Session<WorkRequest> {
   private final LocalShards shards;
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
-  private final Admission admission = new Admission("bytes of one worker's results", 1L << 30);
+  private final HeapBudgets budgets;
   private @Nullable WorkerSession session;
   private boolean isClosed;
 
-  WorkStream(LocalShards shards, EventLoop loop, Sink<WorkResponse> sink) {
+  WorkStream(LocalShards shards, EventLoop loop, HeapBudgets budgets, Sink<WorkResponse> sink) {
     this.shards = shards;
     this.loop = loop;
+    this.budgets = budgets;
     this.sink = sink;
   }
 
@@ -86,18 +87,34 @@ final class WorkStream implements Session<WorkRequest> {
       return;
     }
     long amount = byteCount + 128;
-    admission.acquire(amount);
+    if (!budgets.tryAcquireResults(amount)) {
+      discardResults(replica, batch);
+      return;
+    }
     long arrivalNanos = worker.getLastMessageNanos();
     replica.runAsConfirmedLeader(
         leader -> {
-          admission.release(amount);
+          budgets.releaseResults(amount);
           leader.getRepairs().receiveResults(worker, batch, arrivalNanos);
         },
         _ -> {
-          admission.release(amount);
-          replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
-          refuseResults(batch);
+          budgets.releaseResults(amount);
+          discardResults(replica, batch);
         });
+  }
+
+  /** The facts run again. No value waits in the shard loop's queue meanwhile. */
+  private void discardResults(ShardReplica replica, ResultBatch batch) {
+    int maxValueBytes =
+        batch.getResultsList().stream()
+            .mapToInt(result -> result.getValue().size())
+            .max()
+            .orElse(0);
+    ResultBatch.Builder builder = batch.toBuilder();
+    builder.getResultsBuilderList().forEach(Result.Builder::clearValue);
+    ResultBatch withoutValues = builder.build();
+    replica.runAsLeader(leader -> leader.getRepairs().discardResults(withoutValues, maxValueBytes));
+    refuseResults(batch);
   }
 
   private void refuseResults(ResultBatch batch) {

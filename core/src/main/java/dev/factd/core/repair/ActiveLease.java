@@ -30,6 +30,10 @@ final class ActiveLease {
   double slots;
 
   long attachedBytes;
+
+  /** What the inputs take on the leader's heap, and what the result is expected to take. */
+  long heapBytes;
+
   @Nullable PendingRead pendingRead;
 
   /** The mean size of the inputs in the last read response, or 0. */

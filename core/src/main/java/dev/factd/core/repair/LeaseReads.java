@@ -208,7 +208,7 @@ final class LeaseReads {
     }
     lease.takePendingRead();
     lease.meanReadBytes = read.byteCount / read.inputs.size();
-    read.inputs.forEach(input -> lease.computation.inputs().add(input.withoutLargeValue()));
+    read.inputs.forEach(input -> leases.addInput(lease, input));
     lease
         .offer
         .getSession()

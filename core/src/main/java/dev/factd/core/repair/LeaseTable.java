@@ -32,6 +32,9 @@ final class LeaseTable {
 
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  // As it arrives, as a record, and as a log entry.
+  private static final int RESULT_COPY_COUNT = 3;
+  private static final int MIN_FUNCTION_SHARE_DIVISOR = 16;
   private static final int MAX_ENDED_COUNT = 1 << 16;
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
   // The rejection of a faster function's result comes about as soon as a new lease could start.
@@ -49,6 +52,7 @@ final class LeaseTable {
   // Why recent leases ended without a commit, so that a late result is told the cause.
   private final Long2ObjectLinkedOpenHashMap<Outcome> endedLeases =
       new Long2ObjectLinkedOpenHashMap<>();
+  private long heapBytes;
   private long lastCounter;
   private long checkedNanos;
 
@@ -93,6 +97,25 @@ final class LeaseTable {
     return tokenTerm == term.number() ? endedLeases.get(counter) : null;
   }
 
+  /** A function keeps a small share of {@code maxHeapBytes} while others have taken all of it. */
+  boolean hasRoom(FunctionState function, long maxHeapBytes) {
+    return heapBytes < maxHeapBytes
+        || function.getLeaseHeapBytes() <= maxHeapBytes / MIN_FUNCTION_SHARE_DIVISOR;
+  }
+
+  /** Adds an input that the worker has read to the lease's computation. */
+  void addInput(ActiveLease lease, ResolvedInput input) {
+    ResolvedInput retained = input.withoutLargeValue();
+    lease.computation.inputs().add(retained);
+    addHeapBytes(lease, retained.getHeapBytes());
+  }
+
+  private void addHeapBytes(ActiveLease lease, long delta) {
+    lease.heapBytes += delta;
+    lease.task.function.addLeaseHeapBytes(delta);
+    heapBytes += delta;
+  }
+
   /** Returns false if the task may crash its worker, and another such run was too recent. */
   boolean tryAdmit(Task task, long now) {
     return !task.isCrashSuspect() || crashBackoff.tryStartRun(task.function.getName(), now);
@@ -120,7 +143,10 @@ final class LeaseTable {
       message.addInputs(inputs.get(index).toMessage());
       lease.addAttachedBytes(inputs.get(index).getByteCount());
       inputs.set(index, inputs.get(index).withoutLargeValue());
+      addHeapBytes(lease, inputs.get(index).getHeapBytes());
     }
+    long resultBytes = Math.max(task.function.getResultBytes(), record.getBytes().length);
+    addHeapBytes(lease, RESULT_COPY_COUNT * resultBytes);
     lease.slots = workers.addLease(offer, message, lease.attachedBytes, now);
     leases.put(lease.counter, lease);
     task.leaseCounter = lease.counter;
@@ -160,6 +186,7 @@ final class LeaseTable {
     leases.remove(lease.counter);
     workers.removeLease(lease.offer, lease.slots);
     lease.addAttachedBytes(-lease.attachedBytes);
+    addHeapBytes(lease, -lease.heapBytes);
     lease.refusePendingRead(cause == null ? Outcome.OUTCOME_TOKEN_SUPERSEDED : cause);
     if (cause != null) {
       recordUnsettledRun(lease);

@@ -96,13 +96,14 @@ final class ResultValidator {
             () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
   }
 
-  /** Ends the leases of results that no barrier admitted, since their worker is done with them. */
-  void discardResults(ResultBatch batch) {
+  /** Ends the leases of results that were not admitted, since their worker is done with them. */
+  void discardResults(ResultBatch batch, int maxValueBytes) {
     for (Result result : batch.getResultsList()) {
       long now = term.loop().getNanoTime();
       ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
       if (lease != null && lease.task.hash == result.getFactId()) {
         leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        lease.task.function.recordResultSize(maxValueBytes);
       }
     }
   }

@@ -20,22 +20,35 @@ final class Scheduler {
    */
   private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A confirmation that took longer may have passed before a pause of this node. */
+  private static final long MAX_CONFIRMATION_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final LeaderTerm term;
   private final RepairHost host;
   private final TaskQueue queue;
   private final WorkerPool workers;
+  private final LeaseTable leases;
   private final TaskStarter starter;
   private final CoalescedTask step;
   private long confirmedNanos;
   private boolean isConfirming;
+  // Since slowSinceNanos, every confirmation has taken longer than the limit.
+  private boolean areConfirmationsSlow;
+  private long slowSinceNanos;
   private boolean hasBacklog;
 
   Scheduler(
-      LeaderTerm term, RepairHost host, TaskQueue queue, WorkerPool workers, TaskStarter starter) {
+      LeaderTerm term,
+      RepairHost host,
+      TaskQueue queue,
+      WorkerPool workers,
+      LeaseTable leases,
+      TaskStarter starter) {
     this.term = term;
     this.host = host;
     this.queue = queue;
     this.workers = workers;
+    this.leases = leases;
     this.starter = starter;
     this.step = new CoalescedTask(term.loop(), this::runStep);
     this.confirmedNanos = term.loop().getNanoTime() - MAX_CONFIRMATION_AGE_NANOS;
@@ -50,9 +63,20 @@ final class Scheduler {
     step.queueRun();
   }
 
-  /** A barrier and a leadership check have just passed. */
-  void recordConfirmation() {
-    confirmedNanos = term.loop().getNanoTime();
+  /**
+   * A barrier and a leadership check that began at {@code startNanos} have passed. A slow one
+   * counts only if it began after another slow one had ended, which shows that the network is slow.
+   */
+  void recordConfirmation(long startNanos) {
+    long now = term.loop().getNanoTime();
+    boolean isSlow = now - startNanos > MAX_CONFIRMATION_DURATION_NANOS;
+    if (isSlow && !areConfirmationsSlow) {
+      slowSinceNanos = now;
+    }
+    areConfirmationsSlow = isSlow;
+    if (!isSlow || startNanos - slowSinceNanos >= 0) {
+      confirmedNanos = now;
+    }
     requestStep();
   }
 
@@ -81,6 +105,9 @@ final class Scheduler {
   }
 
   private @Nullable Offer findOffer(Task task, long now) {
+    if (!leases.hasRoom(task.function, host.getMemoryAdmission().getBudgets().getMaxLeaseBytes())) {
+      return null;
+    }
     Offer offer = workers.findOffer(task.function, now);
     Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
     // A lookup should not wait for room, and a worker that fails at once is often the only one with
@@ -99,10 +126,11 @@ final class Scheduler {
   private void requestConfirmation() {
     if (!isConfirming) {
       isConfirming = true;
+      long startNanos = term.loop().getNanoTime();
       host.confirmLeadership(
           () -> {
             isConfirming = false;
-            recordConfirmation();
+            recordConfirmation(startNanos);
           },
           () -> term.loop().execute(() -> isConfirming = false));
     }

@@ -44,6 +44,7 @@ public final class ShardRepairs {
   private final LeaseTable leases;
   private final Definitions definitions;
   private final StaleFinder finder;
+  private final TaskLimiter taskLimiter;
   private final InputSubscriber subscriber;
   private final InputPublisher publisher;
   private final InputWaits waits;
@@ -77,6 +78,7 @@ public final class ShardRepairs {
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
+    taskLimiter = new TaskLimiter(term, tasks, finder, host.getMemoryAdmission().getBudgets());
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
@@ -89,7 +91,7 @@ public final class ShardRepairs {
     starter =
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
-    scheduler = new Scheduler(term, host, queue, workers, starter);
+    scheduler = new Scheduler(term, host, queue, workers, leases, starter);
     sweeper = new Sweeper(term, host, finder, definitions, tasks, leases);
     segmentCollector = new SegmentCollector(term, index);
   }
@@ -173,7 +175,7 @@ public final class ShardRepairs {
 
     @Override
     public void checkFact(FactRecord record, long suspectHash) {
-      tasks.ensureTask(record, suspectHash);
+      taskLimiter.checkFact(record, suspectHash);
     }
 
     @Override
@@ -197,10 +199,12 @@ public final class ShardRepairs {
   /** Answers the reads that the end of the term leaves unanswered. */
   public void stop() {
     leases.copyAll().forEach(lease -> lease.refusePendingRead(Outcome.OUTCOME_NOT_LEADER));
+    taskLimiter.stop();
   }
 
   public void tick(long now) {
     finder.tick();
+    taskLimiter.tick();
     tasks.tick(now);
     if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
       workers.tick(now);
@@ -284,10 +288,11 @@ public final class ShardRepairs {
   /** A barrier that started before the stream arrived must not grant leases on it. */
   private void admitWorker(WorkerSession session) {
     if (workers.hasWorker(session)) {
+      long startNanos = term.loop().getNanoTime();
       host.confirmLeadership(
           () -> {
             workers.admitWorker(session);
-            scheduler.recordConfirmation();
+            scheduler.recordConfirmation(startNanos);
           },
           () -> term.loop().execute(() -> admitWorker(session)));
     }
@@ -307,12 +312,12 @@ public final class ShardRepairs {
   public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
     workers.refreshWorker(session, arrivalNanos);
     results.receiveResults(session, batch, arrivalNanos);
-    scheduler.recordConfirmation();
+    scheduler.recordConfirmation(arrivalNanos);
   }
 
-  /** Ends the leases of results that no barrier admitted. */
-  public void discardResults(ResultBatch batch) {
-    results.discardResults(batch);
+  /** Ends the leases of results that were not admitted, and whose values have been removed. */
+  public void discardResults(ResultBatch batch, int maxValueBytes) {
+    results.discardResults(batch, maxValueBytes);
   }
 
   public void receiveStart(WorkerSession session, RunStart start) {

@@ -97,7 +97,7 @@ final class TaskTable implements InputPublisher.Repairs {
     this.runs = runs;
     this.listener = listener;
     this.timers = new TaskTimers(term.loop());
-    this.hintCache = new HintCache(admission::getMaxHintBytes);
+    this.hintCache = new HintCache(admission.getBudgets()::getMaxHintBytes);
   }
 
   @Nullable Task get(long hash) {

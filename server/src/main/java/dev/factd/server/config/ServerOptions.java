@@ -7,6 +7,7 @@ import com.google.common.base.Joiner;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeConfig;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardMap;
 import dev.factd.raft.RaftSettings;
@@ -104,8 +105,8 @@ public final class ServerOptions {
       names = "--max-stale-facts",
       paramLabel = "N",
       description =
-          "Defines are refused while this node's leaders have this many stale facts. Default: 1 for each 512 bytes of the maximum heap.")
-  long maxStaleFactCount = Runtime.getRuntime().maxMemory() / 512;
+          "Defines are refused while this node's leaders have this many stale facts. Default: 1 for each 1024 bytes of the maximum heap.")
+  long maxStaleFactCount = Runtime.getRuntime().maxMemory() / HeapBudgets.HEAP_BYTES_PER_TASK;
 
   @Option(
       names = "--sweep-interval-ms",

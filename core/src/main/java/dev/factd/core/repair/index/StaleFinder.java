@@ -94,6 +94,7 @@ public final class StaleFinder {
   private long receivedRevision;
   private int scanGeneration;
   private boolean isAwaitingLog;
+  private boolean hasSkippedFacts;
 
   public StaleFinder(LeaderTerm term, DependencyIndex index, Listener listener) {
     this.term = term;
@@ -107,8 +108,14 @@ public final class StaleFinder {
     return new RecentChangeScan(term, record -> listener.checkFact(record, UNKNOWN_KEY));
   }
 
+  /** Whether the index is incomplete, or stale facts lack a task for another reason. */
   public boolean isScanning() {
-    return scanPhase != ScanPhase.DONE;
+    return scanPhase != ScanPhase.DONE || hasSkippedFacts;
+  }
+
+  /** The listener has given some stale facts no task yet. */
+  public void setHasSkippedFacts(boolean hasSkippedFacts) {
+    this.hasSkippedFacts = hasSkippedFacts;
   }
 
   /** Unless {@link #isScanning}, every fact that is stale at this revision has a task. */
@@ -145,7 +152,7 @@ public final class StaleFinder {
 
   public void tick() {
     queueStep();
-    if (!isScanning() && index.isMostlyObsolete()) {
+    if (scanPhase == ScanPhase.DONE && index.isMostlyObsolete()) {
       startScan();
     }
   }
@@ -172,7 +179,7 @@ public final class StaleFinder {
   }
 
   private boolean canScan() {
-    return isScanning() && !isAwaitingLog;
+    return scanPhase != ScanPhase.DONE && !isAwaitingLog;
   }
 
   private void runStep() {

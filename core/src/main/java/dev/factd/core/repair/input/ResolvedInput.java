@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ResolvedInput(
     InputRef ref, long valueVersion, ByteString value, @Nullable FactRecord fact) {
   private static final int MAX_RETAINED_VALUE_BYTES = 1024;
+  // This record, its InputRef and ByteString, and the headers of their arrays.
+  private static final int OVERHEAD_BYTES = 176;
+  private static final int FACT_OVERHEAD_BYTES = 112;
 
   public static ResolvedInput of(InputRef input, FactRecord fact) {
     return new ResolvedInput(
@@ -49,6 +52,12 @@ public record ResolvedInput(
 
   public int getByteCount() {
     return ref.getKey().length + value.size() + 16;
+  }
+
+  public int getHeapBytes() {
+    return OVERHEAD_BYTES
+        + ref.getKey().length
+        + (fact == null ? value.size() : FACT_OVERHEAD_BYTES + fact.getBytes().length);
   }
 
   public Input toMessage() {

@@ -32,6 +32,7 @@ public final class FunctionState {
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
   private int sampleCount;
   private int resultBytes;
+  private long leaseHeapBytes;
   // The samples since the function last had no stale fact.
   private long recentSampleCount;
   private int staleCount;
@@ -75,8 +76,17 @@ public final class FunctionState {
     resultBytes = Math.max(valueBytes, resultBytes - resultBytes / AVERAGED_SAMPLE_COUNT);
   }
 
-  int getResultBytes() {
+  public int getResultBytes() {
     return resultBytes;
+  }
+
+  /** Returns the bytes of the leader's heap that the function's leases take. */
+  public long getLeaseHeapBytes() {
+    return leaseHeapBytes;
+  }
+
+  public void addLeaseHeapBytes(long delta) {
+    leaseHeapBytes += delta;
   }
 
   /** Returns the number of workers that have the current version. */

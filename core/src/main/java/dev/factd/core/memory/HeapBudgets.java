@@ -1,0 +1,76 @@
+package dev.factd.core.memory;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides a part of the heap among the kinds of a node's repair work in progress. That work can
+ * wait or be repeated, and it grows faster than a collection would show. Thread-safe.
+ */
+public final class HeapBudgets {
+  /** A queued task takes about a quarter of this, and a failed one about two thirds. */
+  public static final int HEAP_BYTES_PER_TASK = 1024;
+
+  private static final int HINT_DIVISOR = 16;
+  private static final int LEASE_DIVISOR = 8;
+  private static final int RESULT_DIVISOR = 32;
+  private static final long MAX_RESULT_BYTES = 1L << 30;
+  private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
+  // The tasks of other shards cannot take this part of a shard's equal share.
+  private static final int RESERVED_TASK_DIVISOR = 4;
+
+  private final Map<Integer, Integer> taskCountsByShard = new ConcurrentHashMap<>();
+  private final AtomicLong resultBytes = new AtomicLong();
+  private volatile long heapBytes = Long.MAX_VALUE;
+  private volatile int replicaCount = 1;
+
+  void update(long smallestHeapBytes, int localReplicaCount) {
+    heapBytes = smallestHeapBytes;
+    replicaCount = Math.max(1, localReplicaCount);
+  }
+
+  /** Returns the bytes that one shard's leader may use for the predicted inputs of its repairs. */
+  public long getMaxHintBytes() {
+    return heapBytes / HINT_DIVISOR / replicaCount;
+  }
+
+  /** Returns the bytes that one shard's leases may use for their inputs and expected results. */
+  public long getMaxLeaseBytes() {
+    return heapBytes / LEASE_DIVISOR / replicaCount;
+  }
+
+  /** Records the number of a leader's tasks, which is 0 once its term has ended. */
+  public void setTaskCount(int shard, int taskCount) {
+    taskCountsByShard.put(shard, taskCount);
+  }
+
+  /** Returns the number of tasks that the leader of {@code shard} may have beside the others. */
+  public long getMaxTaskCount(int shard) {
+    long nodeLimit = heapBytes / HEAP_BYTES_PER_TASK;
+    long otherCount = 0;
+    for (Map.Entry<Integer, Integer> entry : taskCountsByShard.entrySet()) {
+      otherCount += entry.getKey() == shard ? 0 : entry.getValue();
+    }
+    return Math.max(nodeLimit - otherCount, nodeLimit / RESERVED_TASK_DIVISOR / replicaCount);
+  }
+
+  /**
+   * Returns whether a batch of results may wait for its validation. If so, the caller must call
+   * {@link #releaseResults}. A single batch always may, and large batches leave room for small
+   * ones.
+   */
+  public boolean tryAcquireResults(long byteCount) {
+    long limit = Math.min(MAX_RESULT_BYTES, heapBytes / RESULT_DIVISOR);
+    long usedBytes = resultBytes.getAndAdd(byteCount);
+    if (usedBytes >= (byteCount > MAX_SMALL_BATCH_BYTES ? limit : 2 * limit)) {
+      releaseResults(byteCount);
+      return false;
+    }
+    return true;
+  }
+
+  public void releaseResults(long byteCount) {
+    resultBytes.addAndGet(-byteCount);
+  }
+}

@@ -1,0 +1,16 @@
+# One write that made every fact stale exhausted the heap
+
+**Found by** a developer (a model), on one node with a heap of 256 MiB. With 2 million facts and no worker, the node exited at about 800,000 stale facts. With 500,000 facts whose function threw, it
+exited after about 200,000 failures.
+
+**Cause.** `max-stale-facts` limited only defines, and every stale fact got a task. Its default also allowed 512 bytes for a task, which a failed one exceeds.
+
+**Fix.** `TaskLimiter` creates tasks only up to one for each 1,024 bytes of the heap, and finds the other stale facts by passes over the table as repairs finish. The finder counts as
+scanning meanwhile, so sweeps, waits and listings do not rely on the tasks. The default of `max-stale-facts` is the same figure.
+
+**Option not taken.** Reserving heap for every defined fact would refuse graphs that never go stale all at once, and would not help data that is already stored.
+
+**Cost.** The default backlog of defines is half as large. Past the limit, waits and sweeps pause and the stale count is too low. If failed facts, or facts without a worker, fill the
+limit, other facts of that node are repaired only when they are looked up.
+
+**Test.** `HeapBudgetTest.staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.

@@ -1,0 +1,131 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Result;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.simulation.client.Job;
+import dev.factd.simulation.model.Key;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Stale facts, leases and results take a bounded part of a leader's heap. */
+class HeapBudgetTest {
+  private static final int MAX_TASK_COUNT = 256;
+  private static final int VALUE_BYTES = 100_000;
+
+  @Test
+  void staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem() {
+    try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
+      context.putEvidence("rate", 1);
+      List<String> keys = defineQuotes(context, 4 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.setCapacity(keys.size());
+      worker.startCommits(Stream.generate(worker::takeJob).limit(keys.size()).toList());
+      context.runFor(500);
+      worker.close();
+      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+
+      context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+      context.runFor(3_000);
+
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getIsScanning()).isTrue();
+      assertThat(context.getStatus(0).getTombstoneCount()).isOne();
+      assertThat(context.lookupFact(0, keys.getLast()).getStatus()).isEqualTo(FACT_STATUS_STALE);
+
+      context.startWorker();
+      context.runFor(5_000);
+
+      assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
+      assertThat(getLeaderStatus(context).getIsScanning()).isFalse();
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+    }
+  }
+
+  @Test
+  void leasesWithManyInputsAreGrantedAFewAtATime() {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, 8 * 300_000);
+      List<Key> rows = IntStream.range(0, 500).mapToObj(row -> Key.ofEvidence("r" + row)).toList();
+      for (int index = 0; index < 10; index++) {
+        context.defineFact(
+            "total/" + index, TestCluster.createProgram(10, 0, rows.toArray(Key[]::new)), rows);
+      }
+
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      context.runFor(200);
+
+      assertThat(getLeaderStatus(context).getLeaseCount()).isBetween(3L, 4L);
+      IntStream.range(0, 10).forEach(_ -> worker.commitJob(worker.takeJob()));
+    }
+  }
+
+  @Test
+  void burstOfLargeResultsIsRefusedInPartAndLimitsLaterLeases() {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, 80 * VALUE_BYTES);
+      List<String> keys = defineQuotes(context, 12);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      List<Job> jobs = Stream.generate(worker::takeJob).limit(keys.size()).toList();
+
+      // The barrier outlasts the arrival of all results.
+      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER));
+      List<CompletableFuture<Outcome>> outcomes =
+          jobs.stream().map(job -> worker.sendResult(createLargeResult(job))).toList();
+      context.runFor(20);
+      context.network.releaseMessages();
+      context.runFor(1_000);
+
+      assertThat(outcomes)
+          .map(CompletableFuture::join)
+          .filteredOn(Outcome.OUTCOME_ACCEPTED::equals)
+          .hasSize(3);
+      assertThat(getLeaderStatus(context).getLeaseCount()).isBetween(3L, 4L);
+      for (int count = 0; count < keys.size() - 3; count++) {
+        assertThat(context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))))
+            .isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      }
+    }
+  }
+
+  /** Pads the result with leading zeros, which keeps its number. */
+  private static WorkRequest createLargeResult(Job job) {
+    WorkRequest.Builder request = job.createResultRequest(job.runProgram(), false).toBuilder();
+    Result.Builder result = request.getResultsBuilder(0).getResultsBuilder(0);
+    result.setValue(
+        ByteString.copyFromUtf8("0".repeat(VALUE_BYTES) + result.getValue().toStringUtf8()));
+    return request.build();
+  }
+
+  private static List<String> defineQuotes(TestCluster context, int count, Key... inputs) {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> "quote/" + index).toList();
+    keys.forEach(key -> context.defineFact(key, inputs));
+    return keys;
+  }
+
+  private static LeaderStatus getLeaderStatus(TestCluster context) {
+    return context.getStatus(SHARD_LEADER).getShards(0).getLeader();
+  }
+
+  private static void setHeapBytes(TestCluster context, long limitBytes) {
+    MemoryLimit heap =
+        MemoryLimit.newBuilder()
+            .setKind(MemoryLimit.Kind.KIND_HEAP)
+            .setLimitBytes(limitBytes)
+            .build();
+    context.cluster.getNode(1).setMemoryModel(_ -> List.of(heap));
+    context.runFor(500);
+  }
+}
