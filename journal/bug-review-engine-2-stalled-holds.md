@@ -12,3 +12,15 @@ misses and no protection, and its leader reports it as blocked, which ends those
 told from a slow one, so it still holds its closure for 50 s, until it is `TOO_SLOW`.
 
 **Tests.** `StarvationTest.dependentsOfAShardWithAFullOutboxHoldNoWriteForLong` and `pausedWorkerHoldsNoWriteForLong`.
+
+## A function that blocks heartbeats
+
+**Found by** an independent tester (a model) of this fix. A Python function that held the GIL for 2 s had no commit in 80 s of churn.
+
+**Cause.** Its worker was silent in every run, which cleared the task's misses.
+
+**Fix.** A worker whose heartbeats are not independent counts as stalled only after twice the longest run of its functions, or when a lease expires.
+
+**Cost.** If such a worker is really paused, it can hold writes for that long. Only the leader that has seen the long run knows it.
+
+**Test.** `StarvationTest.factWhoseFunctionBlocksHeartbeatsCommits`.

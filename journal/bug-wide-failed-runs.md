@@ -13,7 +13,7 @@
 The first fix left these out, because failing a parked task would also fail repairs that add nothing. They kept about 100 bytes for each input.
 
 **Fix.** Four fifths of that were hints, which only save reads. `HintCache` gives them a sixteenth of the heap, and evicts the oldest. The closure takes no more than the
-commit would, so `RunAdmission` admits it like a result, above 32 keys. Without room, a parked task waits for its missing inputs as for hints, so a repair
+commit would, so `RunAdmission` admits it like a result, above 16 keys. Without room, a parked task waits for its missing inputs as for hints, so a repair
 that adds nothing still commits. It fails only when three runs in a row have lacked the same input.
 
 **Option not taken.** Admitting the hints too would let facts that wait for an undefined input cause the shortage that refuses its definition, at a fifth of the size.

@@ -374,7 +374,7 @@ final class LeaseTable {
       boolean isExpired = lease.isExpired(now);
       boolean isOverdue = isSilent && !wasPaused && isOverdue(lease, now);
       if (isOverdue || (isSilent && isExpired)) {
-        lease.offer.getWorker().suspend(now);
+        lease.offer.getWorker().suspend(now, isExpired);
       }
       if (isExpired) {
         revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunAdmission {
   /** A run may add this many keys without admission. */
-  static final int MAX_UNCOUNTED_KEY_COUNT = 32;
+  static final int MAX_UNCOUNTED_KEY_COUNT = 16;
 
   // An entry in the attempt and in the run history, and a posting.
   private static final MemorySize CLOSURE_KEY_SIZE = new MemorySize(24, 8);

@@ -59,7 +59,7 @@ public final class ShardRepairs {
   private final SegmentCollector segmentCollector;
   private long tickCount;
   private boolean wasOutboxFull;
-  private long silentWorkerCount;
+  private long stalledWorkerCount;
   private volatile int staleCount;
   private volatile int functionCount;
 
@@ -133,8 +133,8 @@ public final class ShardRepairs {
     @Override
     public boolean isStalled(Task task) {
       return task.state == Task.State.LEASED
-          ? leases.getLease(task).offer.getWorker().isSilent()
-          : host.isOutboxFull() || task.function.areAllWorkersSilent();
+          ? leases.getLease(task).offer.getWorker().isStalled()
+          : host.isOutboxFull() || task.function.areAllWorkersStalled();
     }
 
     @Override
@@ -235,10 +235,10 @@ public final class ShardRepairs {
    * Tells the readers of this shard's stale facts when their repairs may have stalled or resumed.
    */
   private void publishStalls() {
-    long silentCount = workers.countSilentWorkers();
-    if (wasOutboxFull != host.isOutboxFull() || silentWorkerCount != silentCount) {
+    long stalledCount = workers.countStalledWorkers();
+    if (wasOutboxFull != host.isOutboxFull() || stalledWorkerCount != stalledCount) {
       wasOutboxFull = host.isOutboxFull();
-      silentWorkerCount = silentCount;
+      stalledWorkerCount = stalledCount;
       publisher.refreshStatuses();
     }
   }

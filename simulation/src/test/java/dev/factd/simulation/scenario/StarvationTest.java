@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -227,6 +228,33 @@ class StarvationTest {
 
       assertThat(runChurn(context, 25, List.of(), _ -> List.of("rate")).holdMillis.getMax())
           .isLessThan(1_100);
+    }
+  }
+
+  /** The many short runs keep the function's mean time low. */
+  @SeededTest
+  void factWhoseFunctionBlocksHeartbeatsCommits(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> quotes = createKeys("quote/", 30);
+      quotes.forEach(key -> defineFact(context, key, 1, Key.ofEvidence("rate")));
+      defineFact(context, "risk", 2_000, Key.ofEvidence("rate"));
+      ManualWorker worker =
+          new ManualWorker(
+              context, TestCluster.SHARD_LEADER, hello -> hello.clearHasIndependentHeartbeats());
+
+      for (int round = 0; round < 25; round++) {
+        while (worker.hasJob()) {
+          Job job = worker.takeJob();
+          if (job.getKey().equals("risk")) {
+            worker.stopHeartbeats();
+            runChurn(context, 2, List.of(), _ -> List.of("rate"));
+          }
+          var _ = worker.startCommit(job);
+        }
+        context.runFor(100);
+      }
+
+      assertThat(context.collectNotices("risk")).isNotEmpty();
     }
   }
 

@@ -30,6 +30,7 @@ public final class FunctionState {
   private int workerCount;
   private long workerGroupId;
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
+  private long longestComputeNanos;
   private int sampleCount;
   private int resultBytes;
   private long leaseHeapBytes;
@@ -94,9 +95,11 @@ public final class FunctionState {
     return workerCount;
   }
 
-  public boolean areAllWorkersSilent() {
+  public boolean areAllWorkersStalled() {
     return workerCount > 0
-        && offers.stream().filter(Offer::isCurrent).allMatch(offer -> offer.getWorker().isSilent());
+        && offers.stream()
+            .filter(Offer::isCurrent)
+            .allMatch(offer -> offer.getWorker().isStalled());
   }
 
   boolean hasHealthyOffer() {
@@ -121,6 +124,11 @@ public final class FunctionState {
     return meanComputeNanos;
   }
 
+  /** Returns the time of the slowest run that has returned in this term. */
+  long getLongestComputeNanos() {
+    return longestComputeNanos;
+  }
+
   /** Returns the compute time by which the prefetch is sized. */
   long getPrefetchComputeNanos() {
     return Math.max(
@@ -135,6 +143,7 @@ public final class FunctionState {
   public void recordComputeTime(long computeNanos) {
     sampleCount = Math.min(sampleCount + 1, AVERAGED_SAMPLE_COUNT);
     recentSampleCount++;
+    longestComputeNanos = Math.max(longestComputeNanos, computeNanos);
     meanComputeNanos +=
         (Math.max(computeNanos, MIN_COMPUTE_NANOS) - meanComputeNanos) / sampleCount;
   }

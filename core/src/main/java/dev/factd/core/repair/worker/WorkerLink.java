@@ -36,13 +36,16 @@ public final class WorkerLink {
   /** No message has arrived since the last suspension, which may have ended by itself. */
   boolean isSilent;
 
+  private boolean isStalled;
+
   WorkerLink(WorkerSession session, int shard) {
     this.position = shard + (session.hello.getWorkerName().hashCode() & 0xffff);
     this.session = session;
   }
 
-  public boolean isSilent() {
-    return isSilent;
+  /** Whether the worker is silent, and no function that blocks its heartbeats explains that. */
+  public boolean isStalled() {
+    return isStalled;
   }
 
   public long getLeasedBytes() {
@@ -54,10 +57,18 @@ public final class WorkerLink {
   }
 
   /** Stops the grants to this worker until its next message. */
-  public void suspend(long now) {
+  public void suspend(long now, boolean hasExpiredLease) {
+    isStalled |= hasExpiredLease || !mayBeComputing(now);
     isSuspended = true;
     isSilent = true;
     suspendedNanos = now;
+  }
+
+  private boolean mayBeComputing(long now) {
+    long silenceNanos = now - session.getLastMessageNanos();
+    return session.mayBlockHeartbeats()
+        && offers.keySet().stream()
+            .anyMatch(function -> silenceNanos < 2 * function.getLongestComputeNanos());
   }
 
   /** Whether another lease fits into {@code windowCount} times the window. */
@@ -94,6 +105,7 @@ public final class WorkerLink {
       window.resize(session.getSlotCount(), leaseCount, session.getHeldLeaseCount());
     }
     isSilent &= messageNanos - suspendedNanos <= 0;
+    isStalled &= isSilent;
     isSuspended &= isSilent && now - suspendedNanos < MAX_SUSPENSION_NANOS;
   }
 }

@@ -125,8 +125,8 @@ public final class WorkerPool {
     }
   }
 
-  public long countSilentWorkers() {
-    return links.values().stream().filter(WorkerLink::isSilent).count();
+  public long countStalledWorkers() {
+    return links.values().stream().filter(WorkerLink::isStalled).count();
   }
 
   /** Returns an estimate of the round trip to the nearer workers. */
