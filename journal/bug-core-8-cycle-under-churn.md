@@ -7,4 +7,6 @@
 **Fix.** None of its own. The detection now takes two laps of a probe, and if that exceeds a hold, the members are [starved](bug-n86-n87-n88-r13-starvation.md)
 and their closures are held. All 20 are withdrawn after 1.5 s.
 
+**Cost.** Writes to the keys that a cycle reads may be held until its members have failed.
+
 **Test.** `CycleTest.cycleIsWithdrawnWhileItsRateKeepsChanging`.

@@ -6,4 +6,6 @@
 
 **Fix.** After four such additions for each task, and at least 65,536, the queue removes its duplicates.
 
+**Cost.** One pass over the queue for each such batch of additions.
+
 **Test.** `RankedQueueTest`.

@@ -9,4 +9,6 @@ that arrives in parts waits before each further part.
 
 **Left.** The first part, of 4 MiB, is not admitted. A fact that waits for a part stays STALE.
 
+**Cost.** Near a memory level, a read of a wide input waits for the next reports, and its fact can be FAILED although its own result would fit.
+
 **Test.** `WideRunMemoryTest.shardImportsNoClosureOfAnInput`.

@@ -12,8 +12,8 @@ A sweep first checks every segment, because one that only a tombstone made stale
 
 **Cost.** A sweep reads the segment table once. The log format is unchanged.
 
-**Left.** The result of that check is in memory. If a fact stays stale across both a sweep and a change of leader, its old segments remain until
-another of their keys changes.
+**A change of leader.** The result of that check is in memory, so after a sweep the next leader took such a segment for current, and kept it. A leader now keeps an unreferenced
+segment only if its own term has used it. That costs a set of the used ids, and a second import of a segment that the previous leader had just imported.
 
 **Test.** `MemoryLeakTest.chainsOfWideClosuresKeepTheirSize...`: after ten times as many writes, the followers' tables had grown from 3.3 to 13.2 MB
 before the fix, and grow from 3.1 to 3.5 MB with it.

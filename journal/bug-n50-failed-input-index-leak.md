@@ -10,4 +10,6 @@ shared list for all readers of a failed input. A shard's `memory_bytes` now incl
 
 **Rejected.** Only counting the postings as obsolete would still take 2 KiB for each failed dependent, and rebuild the index at every other write.
 
+**Cost.** Waits and listings check the facts without a value one by one, since the index does not yield them.
+
 **Test.** `MemoryLeakTest.dependentsOfAFailedInputKeepTheirSizeWhileARateChanges`: the leaders grew from 2.1 to 11.2 MB before the fix.

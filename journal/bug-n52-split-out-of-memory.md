@@ -11,4 +11,6 @@ then compacts its table (see N59). The tester's cluster now completes the split,
 **Also fixed.** A split and an import of a scan insert hashes in table order into a table that is sized by its count. They formed one cluster, which made
 insertion quadratic. A probe of over 512 slots now grows the partition, down to a load of 1/64, so that chosen keys cannot take unbounded memory.
 
+**Cost.** A split that does not fit waits. Each leader samples 256 facts for its heartbeats, and a clustered partition can have 64 slots for each entry.
+
 **Tests.** `MemoryAdmissionTest.splitWaitsForMemoryAndItsParentReleasesTheMovedFacts`, and `LongTableTest`.

@@ -6,4 +6,6 @@
 
 **Fix.** `FailureMessages` stores each message of a leader once, with a reference count. Past 2 million characters of distinct messages, a further one is truncated to 120.
 
+**Cost.** A hash lookup for each failure, and shorter messages past the limit.
+
 **Test.** `FailureMessagesTest`, and `MemoryLeakTest.factsThatFailAlikeShareTheirMessage`.

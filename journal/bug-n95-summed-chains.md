@@ -9,4 +9,6 @@ for longer, until it commits. The median hold in the tester's case is now 981 ms
 
 **Option not taken.** The longest path would need the graph across shards, which no leader has.
 
+**Cost.** A chain of more than 1 s must be seen to starve before each commit, which takes about 3 s.
+
 **Test.** `StarvationTest.slowFactsAtEachDepthDoNotAddUpToALongHold`.

@@ -9,4 +9,6 @@ connection with 134 writes unanswered. An allocation of a table at that moment w
 
 **Left.** A stream has one incomplete message, which is not counted. Neither is a call that this node only relays.
 
+**Cost.** A burst of large unary requests is refused in part, and sent again.
+
 **Test.** `GrpcServerTest.refusesLargeWritesWhileTooManyHaveArrivedInPart`.

@@ -12,4 +12,6 @@ degraded if that exceeds three times the cluster's median by 30 points. Nodes th
 **Limits.** It does not see the neighbours of a container that has a CPU limit. An earlier version without the average was measured on six
 servers, and degraded the node after 2 s. This version has only unit tests, because it needs separate machines.
 
+**Cost.** One more field in heartbeats, and a regular reading of the machine's CPU time. A node on a busy machine leads no shard, which loads the others.
+
 **Tests.** `CpuMonitorTest`, and `DegradationPolicyTest.cpuTimeOfOtherProcessesDegradesANodeWithPromptPings`.

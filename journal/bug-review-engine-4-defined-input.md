@@ -9,4 +9,6 @@ quotes read them, and some quotes were withdrawn.
 
 **Option not taken.** Applying the definition before the input's leader answers would miss a report that the reader's leader already holds for another fact.
 
+**Cost.** If the input is deleted again at once, its readers are withdrawn up to 100 ms later.
+
 **Test.** `WithdrawalTest.inputThatTheSameWriteDefinesCausesNoWithdrawal`.

@@ -61,6 +61,14 @@ class ProgressProblemsTest {
   }
 
   @Test
+  void countsTheFactsThatAreTooSlowAndNamesOne() throws IOException {
+    assertThat(Problems.findProblems(createSummary("too_slow_count: 3 too_slow_key: 'risk/7'")))
+        .singleElement()
+        .asString()
+        .contains("change faster than they are repaired", ": 3, such as risk/7.");
+  }
+
+  @Test
   void stormAfterAnIdlePeriodIsNoProblem() throws IOException {
     assertThat(
             Problems.findProblems(

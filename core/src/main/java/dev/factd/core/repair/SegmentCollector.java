@@ -9,8 +9,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /**
- * Drops the stale segments that nothing refers to, and then those that only they referred to. A
- * current segment stays, because a lease or a pending commit may be about to refer to it.
+ * Drops the segments that nothing refers to, and then those that only they referred to. A current
+ * segment stays if this term has used it. Any other may only look current, because an earlier
+ * leader has swept the tombstone that made it stale.
  */
 final class SegmentCollector {
   private static final int MAX_DROP_COUNT = 4096;
@@ -44,13 +45,12 @@ final class SegmentCollector {
       }
       long segmentId =
           candidates.isEmpty() ? segments.selectUnreferencedSegment() : candidates.popLong();
-      if (segments.isSegmentCurrent(segmentId)) {
+      if (index.isSegmentUsed(segmentId) && segments.isSegmentCurrent(segmentId)) {
         currentCount++;
         continue;
       }
       Closure segment = new Closure(Objects.requireNonNull(segments.get(segmentId)), 0);
-      term.log().openEntry().dropSegment(segmentId);
-      index.indexSegment(segmentId, segment, null);
+      index.dropSegment(segmentId, segment);
       dropCount++;
       for (int position = 0; position < segment.getSegmentCount(); position++) {
         long childId = segment.getSegmentId(position);
@@ -68,6 +68,7 @@ final class SegmentCollector {
 
   private void onDropsApplied() {
     isAwaitingLog = false;
+    index.onDropsApplied();
     term.loop().execute(this::dropSegments);
   }
 }

@@ -48,6 +48,34 @@ class MemoryLeakTest {
     }
   }
 
+  /** Each segment exceeds 8 KiB, so the table's size is exact. */
+  @Test
+  void segmentsThatOnlyASweptTombstoneMadeStaleAreDroppedByTheNextLeader() {
+    try (TestCluster context = new TestCluster(5, 1, 1 << 30, 100)) {
+      List<Key> rows = createRows(1_000).toList();
+      context.defineFact("total", TestCluster.createProgram(10, 0, rows.toArray(Key[]::new)), rows);
+      List<Long> byteCounts = new ArrayList<>();
+      for (int round = 0; round < 4; round++) {
+        ManualWorker worker = new ManualWorker(context, 2 - round % 2);
+        worker.commitJob(worker.takeJob());
+        worker.close();
+        context.runFor(500);
+        byteCounts.add(context.getStatus(0).getShards(0).getMemoryBytes());
+
+        context.writeChange(Change.newBuilder().setInvalidateFact("total").build());
+        context.runFor(2_000);
+        assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+        int nextLeader = 1 + round % 2;
+        context.cluster.crashNode(nextLeader);
+        context.cluster.startNode(nextLeader);
+        context.waitUntilReady(nextLeader);
+        context.electLeader(TestCluster.SHARD_GROUP, nextLeader);
+      }
+
+      assertThat(byteCounts.getLast() - byteCounts.get(1)).isLessThan(1_000);
+    }
+  }
+
   @Test
   void dependentsOfAFailedInputKeepTheirSizeWhileARateChanges() {
     try (TestCluster context = new TestCluster(3, 2)) {

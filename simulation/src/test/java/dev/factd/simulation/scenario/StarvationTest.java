@@ -160,6 +160,28 @@ class StarvationTest {
     }
   }
 
+  /** The rows are absent, and 17 inputs of 16,000 exceed the 262,144 keys of a report. */
+  @Test
+  void starvedFactWithAVeryLargeClosureHoldsAllWritesAndCommits() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> parts = createKeys("part/", 17);
+      for (String part : parts) {
+        Key[] rows = createEvidenceKeys(createKeys(part + "/", 16_000));
+        context.defineFact(part, createProgram(10, 1, rows), List.of(rows));
+      }
+      List<Key> inputs = new ArrayList<>(parts.stream().map(Key::ofFact).toList());
+      inputs.add(Key.ofEvidence("rate"));
+      defineFact(context, "risk", 5_000, inputs.toArray(Key[]::new));
+      startRepairs(context, List.of("risk"));
+      runChurn(context, 4, List.of(), _ -> List.of("rate"));
+
+      assertThat(measureHold(context, "unread", 500)).isBetween(500, 520);
+
+      assertThat(runChurn(context, 12, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(11_000);
+    }
+  }
+
   @Test
   void chainThatExceedsTheLongestHoldIsReportedAndCommitsWhenTheWritesStop() {
     try (TestCluster context = new TestCluster(1)) {

@@ -4,11 +4,17 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.log.LeaderTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the facts that may depend on a key, directly or through closure segments. */
 public final class DependencyIndex {
   private final LeaderTerm term;
+  // The segments that this term has logged, or has found in the closure of an input.
+  private final LongSet usedSegmentIds = new LongOpenHashSet();
+  // The segments whose drop has been logged and may not have applied.
+  private final LongSet droppedSegmentIds = new LongOpenHashSet();
   private volatile ReverseIndex factIndex = new ReverseIndex(0);
   private volatile ReverseIndex segmentIndex = new ReverseIndex(0);
 
@@ -34,6 +40,34 @@ public final class DependencyIndex {
     term.log().openEntry().addSegment(segmentId, encoding);
     term.store().getSegments().addPending(segmentId, encoding);
     indexSegment(segmentId, null, new Closure(encoding, 0));
+    usedSegmentIds.add(segmentId);
+    droppedSegmentIds.remove(segmentId);
+  }
+
+  /** Returns false if this shard lacks the segment. Otherwise it now stays while it is current. */
+  public boolean tryUseSegment(long segmentId) {
+    if (droppedSegmentIds.contains(segmentId) || !term.store().getSegments().contains(segmentId)) {
+      return false;
+    }
+    usedSegmentIds.add(segmentId);
+    return true;
+  }
+
+  /** Whether a lease or a pending commit may be about to refer to the segment. */
+  public boolean isSegmentUsed(long segmentId) {
+    return usedSegmentIds.contains(segmentId);
+  }
+
+  /** Logs the drop of a segment. Call {@link #onDropsApplied} when it has applied. */
+  public void dropSegment(long segmentId, Closure segment) {
+    term.log().openEntry().dropSegment(segmentId);
+    indexSegment(segmentId, segment, null);
+    usedSegmentIds.remove(segmentId);
+    droppedSegmentIds.add(segmentId);
+  }
+
+  public void onDropsApplied() {
+    droppedSegmentIds.clear();
   }
 
   /** Adds the tags of the dependents of {@code keyHash}, and some others, to {@code output}. */

@@ -98,6 +98,7 @@ public final class InputResolver {
       throw copy.refusal();
     }
     return copy != null
+            && copy.refusal() == null
             && term.store().isCurrent(copy.record())
             && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
         ? ResolvedInput.of(input, copy.record())
@@ -158,7 +159,7 @@ public final class InputResolver {
 
   /** Logs a segment unless this shard has it. */
   void importSegment(long segmentId, ByteString encoding) {
-    if (!term.store().getSegments().contains(segmentId)) {
+    if (!index.tryUseSegment(segmentId)) {
       index.addSegment(segmentId, encoding.toByteArray());
     }
   }
@@ -188,7 +189,7 @@ public final class InputResolver {
         SegmentStore.visitSegments(
             closure,
             source,
-            id -> !term.store().getSegments().contains(id) && !missing.containsKey(id),
+            id -> !index.tryUseSegment(id) && !missing.containsKey(id),
             missing::put);
     if (missing.isEmpty()) {
       return isComplete;
