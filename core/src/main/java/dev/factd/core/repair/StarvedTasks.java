@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.root.ClosureHolds;
 import dev.factd.core.wire.ClosureHold;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.protocol.LeaderStatus;
@@ -38,6 +39,13 @@ final class StarvedTasks {
    */
   private static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /**
+   * A task that has had priority and a hold for this long asks for the longest hold. Its report
+   * arrives before a short hold that began with its own ends.
+   */
+  private static final long LONG_REPAIR_NANOS =
+      ClosureHolds.SHORT_HOLD_NANOS - TimeUnit.SECONDS.toNanos(1);
+
   /** Covers two whole holds of 16 s, after the rest of one that had already begun. */
   private static final long MAX_PROTECTION_NANOS = TimeUnit.SECONDS.toNanos(50);
 
@@ -55,6 +63,7 @@ final class StarvedTasks {
     long startNanos;
     boolean hasPriority;
     boolean holdsWrites;
+    boolean needsLongHold;
     final ClosureKeys keys = new ClosureKeys();
     // Since the keys were last collected.
     boolean hasMissed;
@@ -223,6 +232,13 @@ final class StarvedTasks {
       endProtection(task);
       return 0;
     }
+    if (protection.holdsWrites
+        && protection.hasPriority
+        && !protection.needsLongHold
+        && now - protection.startNanos >= LONG_REPAIR_NANOS) {
+      protection.needsLongHold = true;
+      hasChanged = true;
+    }
     if (protection.hasMissed) {
       protection.hasMissed = false;
       int previousCount = protection.keys.getHashes().size();
@@ -251,6 +267,8 @@ final class StarvedTasks {
 
   private ClosureHold createHold() {
     ClosureHold.Builder next = ClosureHold.newBuilder().setShard(term.shard());
+    next.setNeedsLongHold(
+        Iterables.any(protections.values(), protection -> protection.needsLongHold));
     if (Iterables.any(protections.values(), protection -> protection.keys.isFull())) {
       return next.setHoldsAllKeys(true).build();
     }

@@ -12,7 +12,10 @@ import java.util.concurrent.TimeUnit;
  * The keys on which starved facts depend, as their shard leaders report them. Writes to all these
  * keys are held until one common deadline, because a commit needs its whole closure unchanged.
  */
-final class ClosureHolds {
+public final class ClosureHolds {
+  /** Two such holds in a row end before a client's default timeout, which a publisher needs. */
+  public static final long SHORT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.MAX_HOLD_MILLIS);
 
   /** A leader repeats its report several times within this time. */
@@ -24,8 +27,9 @@ final class ClosureHolds {
   // For each key, the number of shards that report it.
   private final Long2IntOpenHashMap shardCounts = new Long2IntOpenHashMap();
   private int allKeysShardCount;
+  private int longHoldShardCount;
   private boolean hasDeadline;
-  private long deadlineNanos;
+  private long startNanos;
 
   boolean isEmpty() {
     return reportsByShard.isEmpty();
@@ -41,16 +45,20 @@ final class ClosureHolds {
     removeReport(hold.getShard());
     if (hold.getKeyHashesCount() > 0 || hold.getHoldsAllKeys()) {
       reportsByShard.put(hold.getShard(), new Report(hold, now));
+      longHoldShardCount += hold.getNeedsLongHold() ? 1 : 0;
     }
   }
 
-  /** Returns the time at which all writes to these keys are published. The first call sets it. */
+  /**
+   * Returns the time at which all writes to these keys are published. The first call starts the
+   * hold.
+   */
   long getOrStartDeadline(long now) {
     if (!hasDeadline) {
       hasDeadline = true;
-      deadlineNanos = now + MAX_HOLD_NANOS;
+      startNanos = now;
     }
-    return deadlineNanos;
+    return startNanos + (longHoldShardCount > 0 ? MAX_HOLD_NANOS : SHORT_HOLD_NANOS);
   }
 
   /** Call after publishing the writes that are due at {@code now}. */
@@ -70,6 +78,7 @@ final class ClosureHolds {
     Report removed = reportsByShard.remove(shard);
     if (removed != null) {
       countKeys(removed.hold(), -1);
+      longHoldShardCount -= removed.hold().getNeedsLongHold() ? 1 : 0;
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.protocol.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
@@ -127,7 +126,7 @@ class LeaderQueueLimitsTest {
   }
 
   @Test
-  void unvalidatedResultsAboveOneGibibyteEndTheStream() {
+  void unvalidatedResultsAboveOneGibibyteAreRefused() {
     try (TestCluster context = new TestCluster(1)) {
       Session<WorkRequest> session = openWorkSession(context);
       ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
@@ -141,13 +140,19 @@ class LeaderQueueLimitsTest {
         context.runFor(200);
         IntStream.range(0, 1023).forEach(_ -> session.receiveRequest(request));
       }
-      assertThat(streamErrors).isEmpty();
+      session.receiveRequest(request);
+      assertThat(countRefusedResults()).isZero();
       session.receiveRequest(request);
 
-      assertThat(streamErrors)
-          .extracting(error -> error.getDetail().getCode())
-          .containsExactly(ERROR_CODE_OVERLOADED);
+      assertThat(countRefusedResults()).isOne();
+      assertThat(streamErrors).isEmpty();
     }
+  }
+
+  private long countRefusedResults() {
+    return responses.getOutcomesList().stream()
+        .filter(batch -> batch.getOutcomes(0) == Outcome.OUTCOME_NOT_LEADER)
+        .count();
   }
 
   private static CompletableFuture<DefineResponse> startDefine(

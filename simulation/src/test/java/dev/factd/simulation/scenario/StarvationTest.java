@@ -113,6 +113,29 @@ class StarvationTest {
     }
   }
 
+  /** The worker needs 22 s for all facts, and no fact needs more than 0.4 s. */
+  @Test
+  void lastingBacklogHoldsNoWriteForMoreThanEightSeconds() {
+    try (TestCluster context = new TestCluster(1, 3)) {
+      List<String> rates = createKeys("rate/", 10);
+      List<String> costs = createKeys("cost/", 500);
+      List<String> quotes = createKeys("quote/", 4_700);
+      for (int index = 0; index < costs.size(); index++) {
+        defineFact(context, costs.get(index), 200, Key.ofEvidence(rates.get(index % rates.size())));
+      }
+      for (int index = 0; index < quotes.size(); index++) {
+        defineFact(context, quotes.get(index), 200, Key.ofFact(costs.get(index % costs.size())));
+      }
+      startRepairs(context, quotes);
+
+      ChurnResult result =
+          runChurn(context, 80, quotes, index -> List.of(rates.get(index % rates.size())));
+
+      assertThat(result.holdMillis.getMax()).isLessThan(8_100);
+      assertThat(result.longestGapMillis).isLessThan(70_000);
+    }
+  }
+
   @SeededTest
   void functionOfTwelveSecondsCommits(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
