@@ -13,3 +13,15 @@ delete, in spare bits of its flags, and the shard logs the delete first. A delet
 **Cost.** Deleting an input and defining it again gives its dependents a withdrawal, and their next commit is not `is_unchanged`.
 
 **Tests.** `WithdrawalTest.factsThatNeedADeletedInputAreWithdrawnUntilItIsDefinedAgain`, `deleteIsAnnouncedAlthoughARedefinitionReachesTheShardWithIt` and `factWhoseInputWaitsForAWorkerIsNotWithdrawn`.
+
+## A later input of a batch read
+
+**Found by** an independent tester (a model) of this fix. A basket read two quotes at once. The first had no worker and the second was deleted, and the basket was not withdrawn.
+
+**Cause.** A wait looked only at its first missing input.
+
+**Fix.** While that input is blocked, all required inputs count. Such tasks are checked again, in bounded steps, whenever any requested input starts or stops needing an undefined fact.
+
+**Cost.** Each such change causes a pass over the inputs of the blocked batch reads. A FAILED later input still shows only when it is the first missing one.
+
+**Test.** `WithdrawalTest.deletedInputBehindABlockedOneInABatchReadWithdrawsTheReader`.

@@ -12,3 +12,11 @@ quotes read them, and some quotes were withdrawn.
 **Cost.** If the input is deleted again at once, its readers are withdrawn up to 100 ms later.
 
 **Test.** `WithdrawalTest.inputThatTheSameWriteDefinesCausesNoWithdrawal`.
+
+## One level up
+
+**Found by** an independent tester (a model) of this fix. The same write made quotes read a cost that was waiting for the new fact, and up to 9 of 200 were withdrawn.
+
+**Cause.** The cost's leader reported only that it lacked some input, which the reader could not check against the root log.
+
+**Fix.** The report has the hash of the undefined fact. **Cost.** 8 bytes in that report. **Test.** The same, with an input in between.

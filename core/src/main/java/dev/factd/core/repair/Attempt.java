@@ -44,8 +44,8 @@ final class Attempt {
   /** The cycle's failure has come back to this task through its input. */
   boolean hasCycleFailureReturned;
 
-  /** A required input is undefined, or lacks an input itself. */
-  boolean lacksInput;
+  /** The hash of an undefined fact that is a required input, or that one needs, or else 0. */
+  long undefinedFactHash;
 
   Attempt(Closure closure) {
     this.closure = closure;

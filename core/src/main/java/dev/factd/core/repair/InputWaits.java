@@ -8,10 +8,12 @@ import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -36,12 +38,19 @@ final class InputWaits {
 
   private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int RECHECKED_INPUTS_PER_TICK = 16_384;
+
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
   private final EvidenceTable evidence;
   // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
+  // The tasks that require several inputs, of which the first is or was blocked.
+  private final SequencedSet<Task> blockedBatchTasks = new ReferenceLinkedOpenHashSet<>();
+  // The present pass has yet to check at most this many tasks at the start of blockedBatchTasks.
+  private int uncheckedTaskCount;
+  private long checkedChangeCount;
 
   InputWaits(LeaderTerm term, TaskTable tasks, InputSubscriber subscriber) {
     this.evidence = term.evidence();
@@ -60,6 +69,7 @@ final class InputWaits {
     InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
     task.inputWait = wait;
     task.waitCount++;
+    task.hasRedefinitionTimer = false;
 
     if (task.attempt != null) {
       task.attempt.cycleFailure = null;
@@ -106,6 +116,23 @@ final class InputWaits {
 
   void tick(long now) {
     timers.runDueActions(now, Integer.MAX_VALUE);
+    recheckBatchTasks();
+  }
+
+  /** A wait hears only of its first missing input, but a later one may have become undefined. */
+  private void recheckBatchTasks() {
+    if (uncheckedTaskCount == 0 && checkedChangeCount != subscriber.getUndefinedChangeCount()) {
+      checkedChangeCount = subscriber.getUndefinedChangeCount();
+      uncheckedTaskCount = blockedBatchTasks.size();
+    }
+    uncheckedTaskCount = Math.min(uncheckedTaskCount, blockedBatchTasks.size());
+    for (int budget = RECHECKED_INPUTS_PER_TICK;
+        budget > 0 && uncheckedTaskCount > 0 && !blockedBatchTasks.isEmpty();
+        uncheckedTaskCount--) {
+      Task task = blockedBatchTasks.removeFirst();
+      budget -= Objects.requireNonNull(task.inputWait).getInputs().size();
+      advanceWait(task);
+    }
   }
 
   /** Copies the status of the first input that the WAITING task lacks, or queues the task. */
@@ -119,13 +146,11 @@ final class InputWaits {
       if (attempt.cycleFailure != null) {
         trackCycleFailure(attempt, inherited != null);
       }
-      boolean lacksInput = isRequired && blocker != null && blocker.dependsOnUndefinedFact();
-      if (lacksInput && blocker != null && awaitsRedefinition(blocker)) {
-        lacksInput = false;
-        // If a delete follows the redefinition, the input's status may never change.
-        timers.addTimer(task, REDEFINITION_RECHECK_NANOS, () -> advanceWait(task));
+      boolean isBlocked = isRequired && blocker != null && blocker.isBlocked();
+      tasks.setUndefinedFact(task, attempt, isBlocked ? findUndefinedFact(task, wait) : 0);
+      if (isBlocked && attempt.requiredInputs.size() > 1) {
+        blockedBatchTasks.add(task);
       }
-      tasks.setLacksInput(task, attempt, lacksInput);
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
       if (blocker != null && blocker.isBlocked()) {
@@ -157,16 +182,44 @@ final class InputWaits {
     attempt.hasCycleFailureReturned = isInputFailed;
   }
 
-  /**
-   * Whether the root log has defined the input, although its shard has reported it as undefined.
-   */
-  private boolean awaitsRedefinition(RequestedInput input) {
-    RootRecord row = evidence.getRecord(input.getRef().getHash());
-    return input.getStatus() == InputStatus.INPUT_STATUS_UNDEFINED
-        && row != null
+  /** Returns the hash of an undefined fact that one of the required inputs is or needs, or 0. */
+  private long findUndefinedFact(Task task, InputWait wait) {
+    for (RequestedInput input : wait.getInputs()) {
+      long hash = input.getUndefinedFactHash();
+      if (hash == 0 || !task.requiresInput(input.getRef().getHash())) {
+        continue;
+      }
+      if (!awaitsRedefinition(input, hash)) {
+        return hash;
+      }
+      // If a delete follows the redefinition, the input's status may never change.
+      if (!task.hasRedefinitionTimer) {
+        task.hasRedefinitionTimer = true;
+        timers.addTimer(
+            task,
+            REDEFINITION_RECHECK_NANOS,
+            () -> {
+              task.hasRedefinitionTimer = false;
+              advanceWait(task);
+            });
+      }
+    }
+    return 0;
+  }
+
+  /** Whether the root log has defined a fact that {@code input} has reported as undefined. */
+  private boolean awaitsRedefinition(RequestedInput input, long undefinedHash) {
+    RootRecord row = evidence.getRecord(undefinedHash);
+    return row != null
         && !row.isDeleted()
         && row.valueVersion() > 0
-        && row.key().equals(input.getRef().copyKey());
+        && (undefinedHash != input.getRef().getHash()
+            || row.key().equals(input.getRef().copyKey()));
+  }
+
+  /** Call when a task stops WAITING. */
+  void onWaitEnd(Task task) {
+    blockedBatchTasks.remove(task);
   }
 
   static boolean isNeeded(Task task, RequestedInput input) {

@@ -126,6 +126,11 @@ public final class ShardRepairs {
     }
 
     @Override
+    public void onWaitEnd(Task task) {
+      waits.onWaitEnd(task);
+    }
+
+    @Override
     public void onTaskRequested(Task task) {
       cycles.onTaskRequested(task);
     }

@@ -52,6 +52,8 @@ final class TaskTable implements InputPublisher.Repairs {
     /** Whether a full outbox or silent workers keep an active task from committing. */
     boolean isStalled(Task task);
 
+    void onWaitEnd(Task task);
+
     /** Another task waits for this one. */
     void onTaskRequested(Task task);
 
@@ -183,6 +185,7 @@ final class TaskTable implements InputPublisher.Repairs {
     if (task.inputWait != null) {
       task.inputWait.close();
       task.inputWait = null;
+      listener.onWaitEnd(task);
     }
     if (next != Task.State.QUEUED && next != Task.State.LEASED) {
       // Every fact of the shard may have failed or lack a worker, and a record has the whole value.
@@ -280,7 +283,9 @@ final class TaskTable implements InputPublisher.Repairs {
       update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
       runs.describeReads(record, update);
     } else if (!task.isActive || task.isTooSlow() || listener.isStalled(task)) {
-      update.setLacksInput(attempt != null && attempt.lacksInput && task.inputWait != null);
+      if (attempt != null && task.inputWait != null) {
+        update.setUndefinedFactHash(attempt.undefinedFactHash);
+      }
       runs.describeReads(record, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
     }
   }
@@ -320,7 +325,7 @@ final class TaskTable implements InputPublisher.Repairs {
     Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
-    attempt.lacksInput = false;
+    attempt.undefinedFactHash = 0;
     attempt.isBatchRead = false;
     attempt.areInputsOmitted = false;
     task.attempt = attempt;
@@ -393,10 +398,10 @@ final class TaskTable implements InputPublisher.Repairs {
   /**
    * A fact that needs an undefined input may never commit, so it loses its value like a failed one.
    */
-  void setLacksInput(Task task, Attempt attempt, boolean lacksInput) {
-    if (attempt.lacksInput != lacksInput) {
-      attempt.lacksInput = lacksInput;
-      if (lacksInput) {
+  void setUndefinedFact(Task task, Attempt attempt, long undefinedFactHash) {
+    if (attempt.undefinedFactHash != undefinedFactHash) {
+      attempt.undefinedFactHash = undefinedFactHash;
+      if (undefinedFactHash != 0) {
         withdrawValue(task, attempt);
       }
       listener.onStatusChange(task.hash);

@@ -120,6 +120,40 @@ class WithdrawalTest {
   /** The reader's leader knows the input as undefined, since another fact waits for it. */
   @SeededTest
   void inputThatTheSameWriteDefinesCausesNoWithdrawal(long seed) {
+    assertNoWithdrawalForDefinedInput(seed, false);
+  }
+
+  @SeededTest
+  void indirectInputThatTheSameWriteDefinesCausesNoWithdrawal(long seed) {
+    assertNoWithdrawalForDefinedInput(seed, true);
+  }
+
+  @SeededTest
+  void deletedInputBehindABlockedOneInABatchReadWithdrawsTheReader(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.functionVersions.put("other", 1);
+      context.defineFact("first", new Program("other", List.of(), 10, 0));
+      context.defineFact("second", new Program("other", List.of(), 10, 0));
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      worker.commitJob(worker.takeJob());
+      context.defineFact("basket", Key.ofFact("first"), Key.ofFact("second"));
+      worker.commitJob(worker.takeJob());
+      worker.close();
+      context.functionVersions.remove("other");
+      new ManualWorker(context, TestCluster.SHARD_LEADER).readAllFactsAtOnce();
+      context.writeChange(Change.newBuilder().setInvalidateFact("second").build());
+      context.writeChange(Change.newBuilder().setInvalidateFact("first").build());
+      context.writeChange(Change.newBuilder().setInvalidateFact("basket").build());
+      assertThat(context.collectNotices("basket")).noneMatch(Notice::getIsWithdrawn);
+
+      context.deleteFact("second");
+
+      assertThat(context.collectNotices("basket").getLast().getIsWithdrawn()).isTrue();
+    }
+  }
+
+  private static void assertNoWithdrawalForDefinedInput(long seed, boolean isIndirect) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       String cost = context.findKey("cost", 0);
       String quote = context.findKey("quote", 1);
@@ -128,12 +162,16 @@ class WithdrawalTest {
       context.putEvidence("mode", 0);
       context.defineFact(cost);
       context.deleteFact(cost);
-      context.defineFact(context.findKey("waiter", 1), Key.ofFact(cost));
+      String input = isIndirect ? context.findKey("margin", 0) : cost;
+      if (isIndirect) {
+        context.defineFact(input, Key.ofFact(cost));
+      }
+      context.defineFact(context.findKey("waiter", 1), Key.ofFact(input));
       context.defineFact(
           quote,
           new Program(
               FUNCTION,
-              List.of(new Program.Branch(mode, mode, Key.ofFact(cost))),
+              List.of(new Program.Branch(mode, mode, Key.ofFact(input))),
               1_000,
               1_000_000));
       context.startWorker();

@@ -65,7 +65,7 @@ public final class InputPublisher {
     InputStatus sentStatus = InputStatus.INPUT_STATUS_PENDING;
     String sentFailure = "";
     int sentReadsHashCode;
-    boolean sentLacksInput;
+    long sentUndefinedHash;
     @Nullable SegmentTransfer transfer;
 
     Subscription(Reader reader, InputRequest request) {
@@ -254,12 +254,12 @@ public final class InputPublisher {
             ? 0
             : Objects.hash(update.getReadKeyHashesList(), update.getAreReadKeysTruncated());
     if (update.getStatus() != subscription.sentStatus
-        || update.getLacksInput() != subscription.sentLacksInput
+        || update.getUndefinedFactHash() != subscription.sentUndefinedHash
         || !update.getFailureMessage().equals(subscription.sentFailure)
         || readsHashCode != subscription.sentReadsHashCode) {
       subscription.sentReadsHashCode = readsHashCode;
       subscription.sentStatus = update.getStatus();
-      subscription.sentLacksInput = update.getLacksInput();
+      subscription.sentUndefinedHash = update.getUndefinedFactHash();
       subscription.sentFailure = update.getFailureMessage();
       int byteCount =
           update.getKey().size()

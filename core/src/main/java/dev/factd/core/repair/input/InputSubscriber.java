@@ -50,6 +50,7 @@ public final class InputSubscriber {
   // around a dependency cycle for ever.
   private final List<RequestedInput> formerlyAwaited = new ArrayList<>();
   private long checkedNanos;
+  private long undefinedChangeCount;
 
   public InputSubscriber(LeaderTerm term, ShardRouter router, InputResolver resolver) {
     this.term = term;
@@ -57,6 +58,11 @@ public final class InputSubscriber {
     this.resolver = resolver;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_REQUESTS);
     this.checkedNanos = term.loop().getNanoTime();
+  }
+
+  /** Counts the changes of {@link RequestedInput#getUndefinedFactHash} among all inputs. */
+  public long getUndefinedChangeCount() {
+    return undefinedChangeCount;
   }
 
   RequestedInput acquireInput(InputRef ref, boolean isAwaited, int readLevel, boolean needsStatus) {
@@ -143,6 +149,7 @@ public final class InputSubscriber {
 
   private void applyUpdate(
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
+    long previousUndefinedHash = input.getUndefinedFactHash();
     input.status = update.getStatus();
     input.failure =
         failureMessages.replaceMessage(
@@ -150,7 +157,8 @@ public final class InputSubscriber {
             update.getStatus() == InputStatus.INPUT_STATUS_FAILED
                 ? update.getFailureMessage()
                 : null);
-    input.lacksInput = update.getLacksInput();
+    input.indirectUndefinedHash = update.getUndefinedFactHash();
+    undefinedChangeCount += input.getUndefinedFactHash() == previousUndefinedHash ? 0 : 1;
     input.readKeyHashes = update.getReadKeyHashesList();
     input.areReadKeysTruncated = update.getAreReadKeysTruncated();
     if (input.isDelivered()) {

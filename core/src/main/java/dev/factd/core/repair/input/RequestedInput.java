@@ -20,7 +20,7 @@ public final class RequestedInput {
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   @Nullable String failure;
-  boolean lacksInput;
+  long indirectUndefinedHash;
   List<Long> readKeyHashes = List.of();
   boolean areReadKeysTruncated;
 
@@ -65,9 +65,9 @@ public final class RequestedInput {
     return areReadKeysTruncated;
   }
 
-  /** Whether the input is undefined, or needs a fact that is. */
-  public boolean dependsOnUndefinedFact() {
-    return status == InputStatus.INPUT_STATUS_UNDEFINED || lacksInput;
+  /** Returns the input's hash if it is undefined, that of an undefined fact that it needs, or 0. */
+  public long getUndefinedFactHash() {
+    return status == InputStatus.INPUT_STATUS_UNDEFINED ? ref.getHash() : indirectUndefinedHash;
   }
 
   /** Whether a commit has arrived, which ends the request. */
