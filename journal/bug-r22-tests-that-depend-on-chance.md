@@ -4,11 +4,14 @@
 
 | Dependence | Change |
 | --- | --- |
-| A stall of 250 ms starts an election, which voids leases. | `Elections.runInOneTerm` repeats a scenario, up to five times, only for `UnplannedElectionException`. That is thrown for a rejection after a term has changed, or after the assertions that must hold across an election. `StormTest` tests for elections, so it repeats only if `HostStallMonitor` also saw a stall of 100 ms. |
+| A stall of 250 ms starts an election, which voids leases. | `Elections.runInOneTerm` repeats a scenario, up to five times, only for `UnplannedElectionException`. That is thrown for a rejection after a term has changed, or after the assertions that must hold across an election. It repeats only if `HostStallMonitor` also saw a stall of 100 ms. |
 | A topology may come from a node that lags. | Tests ask the replicas for a leader, and assert on the topology that they waited for. |
 | Another process takes a port between its probe and the node's start. | `startAndWait` moves a new cluster to other ports (`PortConflictTest`). Probes no longer listen, since a spawned process briefly holds a copy of each socket. |
 | `ChurnTest` required progress in each 10 s. | A period is extended by the stalls that `HostStallMonitor` measures. Counting rounds of lookups was rejected: a slower product would have extended its own limit. |
 | A storm of `BenchCommandTest` could be sent late in its fault. | The bound counts from the time at which it was due. |
+| A handover has 5 s, and a gray fault must start before its storm. | `HostStalls.repeatAfterStall` repeats the step only after measured stalls of 2.5 s and 2 s. |
+| Two tests called `System.gc()` once. | They wait with Guava's `GcFinalization`. |
+| An expected failure accepted any exception, also one of its set-up. | It accepts only `OpenBugException`. |
 | A script's cleanup signalled the ids of jobs that had ended. | It signals running jobs only. |
 | `NodeFaultTest` took any timeout as a refusal. | It sends single requests without an SDK, asserts the node's message, and repeats them as a control after the fault. |
 
@@ -22,5 +25,5 @@
 
 - A run of `factd verify` or `factd bench` must still check every operation. The checker gives up only after 20,000 explanations of one answer
   have failed, and a wrong answer would look the same.
-- A handover must still end within the server's 5 s, and `WriteTest.slowRefusalIsNotRetriedIntoAnUnknownOutcome` fails after a stall of 10 s, up from 4 s.
+- `WriteTest.slowRefusalIsNotRetriedIntoAnUnknownOutcome` fails after a stall of 10 s, up from 4 s.
 - A node that restarts needs its old ports. The blocks are below Linux's default range of ephemeral ports.

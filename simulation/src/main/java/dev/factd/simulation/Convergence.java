@@ -60,24 +60,14 @@ final class Convergence {
     // A fact's delete schedules its next definition up to 300 ms later.
     scheduler.runFor(300 * MILLISECOND);
     waitForCalls();
-    waitUntilEmpty(CLUSTER_CONVERGES, "nodes are not ready", this::findUnreadyNodes);
-    waitUntilEmpty(CLUSTER_CONVERGES, "replicas are misplaced", this::findPlacementErrors);
+    waitUntilReady();
+    waitForPlacement();
     GetRequest get = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
     transport.retryCall(api -> api.getEvidence(get), response -> {});
     workload.defineFacts(new FinalState(cluster.getHistory(), catalog).getUndeterminedKeys());
     waitForCalls();
     FinalState expected = new FinalState(cluster.getHistory(), catalog);
-    // Repairs must finish without lookups, which could hide a lost wake-up.
-    waitUntilEmpty(
-        CLUSTER_CONVERGES,
-        "facts are not repaired",
-        () -> {
-          workload.removeAbandonedSubscription(fetchShardStatuses());
-          return expected.getKeysWithoutFinalNotice();
-        });
-    waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
-    waitUntilEmpty(P4_NOTICE_IS_DELIVERED, "notices are missing", workload::getMissingNotices);
-    waitUntilEmpty(CLUSTER_CONVERGES, "outboxes do not drain", this::findOutboxBacklogs);
+    waitForState(expected, expected::getKeysWithoutFinalNotice);
     if (cluster.getSettings().sweepIntervalMillis() < 1_000) {
       waitUntilEmpty(CLUSTER_CONVERGES, "tombstones remain", this::findTombstones);
       waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
@@ -86,6 +76,29 @@ final class Convergence {
       transport.sendCall(node.getNodeId(), api -> api.getEvidence(get), response -> {});
     }
     scheduler.runFor(POLL_NANOS);
+  }
+
+  void waitUntilReady() {
+    waitUntilEmpty(CLUSTER_CONVERGES, "nodes are not ready", this::findUnreadyNodes);
+  }
+
+  void waitForPlacement() {
+    waitUntilEmpty(CLUSTER_CONVERGES, "replicas are misplaced", this::findPlacementErrors);
+  }
+
+  /** Waits until the notices, and then the lookups on every member, show {@code expected}. */
+  void waitForState(FinalState expected, Supplier<List<?>> keysWithoutNotice) {
+    // Repairs must finish without lookups, which could hide a lost wake-up.
+    waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "facts are not repaired",
+        () -> {
+          workload.removeAbandonedSubscription(fetchShardStatuses());
+          return keysWithoutNotice.get();
+        });
+    waitUntilEmpty(CLUSTER_CONVERGES, "statuses differ", () -> findStatusMismatches(expected));
+    waitUntilEmpty(P4_NOTICE_IS_DELIVERED, "notices are missing", workload::getMissingNotices);
+    waitUntilEmpty(CLUSTER_CONVERGES, "outboxes do not drain", this::findOutboxBacklogs);
   }
 
   /**
@@ -135,7 +148,7 @@ final class Convergence {
         });
   }
 
-  private void waitForCalls() {
+  void waitForCalls() {
     CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(transport::isIdle, STEP_TIMEOUT_NANOS),
         () -> "retried calls get no response; " + fetchStatuses());
@@ -164,7 +177,7 @@ final class Convergence {
     scheduler.runFor(POLL_NANOS);
   }
 
-  private List<?> findUnreadyNodes() {
+  List<?> findUnreadyNodes() {
     List<NodeStatus> statuses = fetchStatuses();
     return statuses.size() < cluster.getMembers().size()
         ? List.of("a node returns no status")
@@ -248,7 +261,7 @@ final class Convergence {
     return fetchStatuses().stream().flatMap(status -> status.getShardsList().stream()).toList();
   }
 
-  private List<NodeStatus> fetchStatuses() {
+  List<NodeStatus> fetchStatuses() {
     List<NodeStatus> statuses = new ArrayList<>();
     for (SimulatedNode node : cluster.getMembers()) {
       transport.sendCall(node.getNodeId(), api -> api.getStatus(), statuses::add);

@@ -22,12 +22,16 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs one seed: a random cluster under random load and faults, its convergence, a storm under a
- * lasting fault, and the oracle.
+ * lasting fault, and the oracle. Every fifth seed ends with a {@link RecoveryPhase}.
  */
 public final class Simulation {
   /** What a seed did. Two runs of one seed have equal summaries. */
   public record Summary(
-      long eventCount, long simulatedNanos, int faultCount, HistoryChecker.Coverage coverage) {}
+      long eventCount,
+      long simulatedNanos,
+      int faultCount,
+      int lostWriteCount,
+      HistoryChecker.Coverage coverage) {}
 
   /** A large graph takes as long as dozens of small ones. */
   private static final int LARGE_GRAPH_SEED_INTERVAL = 50;
@@ -77,6 +81,9 @@ public final class Simulation {
   /** Throws a violation of safety, if there is one, with {@code stall} as its cause. */
   private static void checkStalledHistory(
       SimulatedCluster cluster, Catalog catalog, Invariant.Stall stall) {
+    if (cluster.getHistory().mayHaveLostWrites()) {
+      return;
+    }
     try {
       HistoryChecker.checkIncompleteHistory(cluster.getHistory(), catalog);
     } catch (Invariant.Violation violation) {
@@ -124,10 +131,16 @@ public final class Simulation {
     tolerableFaults.healFault();
     convergence.waitForConvergence(graph.getEvidenceKeys());
     convergence.waitForRepairs(stormRevision);
+    HistoryChecker.Coverage coverage = HistoryChecker.checkHistory(cluster.getHistory(), catalog);
+    int lostWriteCount =
+        seed % 5 == 2
+            ? new RecoveryPhase(cluster, transport, convergence, catalog, graph).run()
+            : 0;
     return new Summary(
         scheduler.getEventCount(),
         scheduler.getTimeNanos(),
         faults.getFaultCount() + tolerableFaults.getFaultCount(),
-        HistoryChecker.checkHistory(cluster.getHistory(), catalog));
+        lostWriteCount,
+        coverage);
   }
 }

@@ -60,7 +60,8 @@ public final class SimulationCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%d seeds passed and %d failed in %d s: %d simulated s, %d events, %d faults, %d commits"
-            + " (%d with an unread input), %d lookups, %d finished waits, %d listings%n",
+            + " (%d with an unread input), %d lookups, %d finished waits, %d listings,"
+            + " %d acknowledged writes lost by recoveries%n",
         summaries.size(),
         failureCount.get(),
         (System.nanoTime() - startNanos) / Scheduler.SECOND,
@@ -71,7 +72,8 @@ public final class SimulationCommand implements Callable<Integer> {
         sumValues(summary -> summary.coverage().ambiguousCommitCount()),
         sumValues(summary -> summary.coverage().lookupCount()),
         sumValues(summary -> summary.coverage().waitCount()),
-        sumValues(summary -> summary.coverage().listingCount()));
+        sumValues(summary -> summary.coverage().listingCount()),
+        sumValues(Simulation.Summary::lostWriteCount));
     return summaries.size() == seedCount ? 0 : 1;
   }
 

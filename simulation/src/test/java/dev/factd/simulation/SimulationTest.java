@@ -29,6 +29,8 @@ class SimulationTest {
         .isGreaterThan(300);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::faultCount).sum())
         .isGreaterThan(1_000);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::lostWriteCount).sum())
+        .isGreaterThan(10);
   }
 
   @Test

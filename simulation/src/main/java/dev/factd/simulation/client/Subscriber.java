@@ -77,11 +77,18 @@ public final class Subscriber {
     return cluster.getHistory().getAllNotices().stream()
         .filter(notice -> notice.getKey().startsWith(subscription.getPrefix()))
         .filter(notice -> notice.getRevision() >= firstRevision)
+        .filter(notice -> !cluster.getHistory().precedesRecovery(notice))
         .filter(notice -> !processedNotices.contains(notice))
         .toList();
   }
 
   private void reconnectStreams() {
+    for (int nodeId =
+            connections.stream().mapToInt(connection -> connection.nodeId).max().orElseThrow() + 1;
+        nodeId < cluster.getNodes().size();
+        nodeId++) {
+      connections.add(new Connection(connections.getFirst().consumerId, nodeId));
+    }
     connections.replaceAll(
         connection ->
             isAbsent || connection.stream.isOpen()
@@ -135,7 +142,9 @@ public final class Subscriber {
       if (processedNotices.add(notice.toBuilder().clearValue().clearInputs().build())) {
         Long previous = lastVersions.put(notice.getKey(), notice.getVersion());
         Invariant.P4_NOTICE_IS_DELIVERED.check(
-            previous == null || previous < notice.getVersion(),
+            previous == null
+                || previous < notice.getVersion()
+                || cluster.getHistory().precedesRecovery(notice),
             () -> subscription + " first received " + notice + " after version " + previous);
         onNotice.accept(notice);
       }

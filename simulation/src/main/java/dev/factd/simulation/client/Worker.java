@@ -82,9 +82,7 @@ public final class Worker {
     this.settings = settings;
     this.workerId = scheduler.getRandom().nextLong();
     this.loop = new SimulatedProcess(scheduler, settings.name, 0).createLoop("loop");
-    for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
-      connections.add(new Connection(nodeId));
-    }
+    connectToNewNodes();
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
   }
 
@@ -107,7 +105,14 @@ public final class Worker {
     connections.forEach(connection -> connection.stream.close());
   }
 
+  private void connectToNewNodes() {
+    while (connections.size() < cluster.getNodes().size()) {
+      connections.add(new Connection(connections.size()));
+    }
+  }
+
   private void sendHeartbeats() {
+    connectToNewNodes();
     WorkerHello deployedHello = settings.createHelloRequest().getHello();
     for (int nodeId = 0; nodeId < connections.size(); nodeId++) {
       Connection connection = connections.get(nodeId);

@@ -53,7 +53,7 @@ public record ClusterSettings(
         .build();
   }
 
-  NodeConfig createNodeConfig(int nodeId, boolean isDiskTrusted) {
+  NodeConfig createNodeConfig(int nodeId, boolean isDiskTrusted, Set<Integer> survivorIds) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
             .mapToObj(ClusterSettings::createNodeInfo)
@@ -67,7 +67,7 @@ public record ClusterSettings(
         Long.MAX_VALUE,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
-        Set.of(),
+        survivorIds,
         List.of(),
         isDiskTrusted);
   }

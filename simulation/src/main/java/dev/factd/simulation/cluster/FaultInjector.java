@@ -188,7 +188,6 @@ public final class FaultInjector {
       restartNode(nodeId);
       Disk disk = backups.getOrDefault(nodeId, new Disk());
       backups.remove(nodeId);
-      scheduler.trace(() -> "node " + nodeId + " gets the disk " + disk);
       consensus.replaceDisk(nodeId, disk);
     }
     int backupNodeId = cluster.drawNodeId();

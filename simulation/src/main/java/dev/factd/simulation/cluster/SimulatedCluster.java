@@ -1,5 +1,6 @@
 package dev.factd.simulation.cluster;
 
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.History;
@@ -7,6 +8,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -36,7 +38,7 @@ public final class SimulatedCluster {
     this.consensus = new SimulatedConsensus(scheduler, network, settings.raft());
     this.history = new History(scheduler);
     for (int nodeId = 0; nodeId < settings.nodeCount() + settings.spareNodeCount(); nodeId++) {
-      nodes.add(new SimulatedNode(this, nodeId, false));
+      startEmptyNode();
     }
     IntStream.range(0, settings.nodeCount()).forEach(memberIds::add);
   }
@@ -104,8 +106,25 @@ public final class SimulatedCluster {
   public void startNode(int nodeId, boolean isDiskTrusted) {
     if (!getNode(nodeId).getProcess().isRunning()) {
       scheduler.trace(() -> "node " + nodeId + " starts");
-      nodes.set(nodeId, new SimulatedNode(this, nodeId, isDiskTrusted));
+      nodes.set(nodeId, new SimulatedNode(this, nodeId, isDiskTrusted, RecoveryOverride.NONE));
     }
+  }
+
+  /**
+   * Starts a crashed node with --force-members, or with --trust-disk if {@code survivorIds} is
+   * empty.
+   */
+  public void startWithRecoveryFlag(int nodeId, Set<Integer> survivorIds) {
+    RecoveryOverride override = consensus.createOverride(survivorIds.isEmpty(), survivorIds);
+    scheduler.trace(() -> "node " + nodeId + " starts with " + override);
+    nodes.set(nodeId, new SimulatedNode(this, nodeId, override.isDiskTrusted(), override));
+  }
+
+  /** Starts a node with an empty disk, and returns its id, which is the next unused one. */
+  public int startEmptyNode() {
+    int nodeId = nodes.size();
+    nodes.add(new SimulatedNode(this, nodeId, false, RecoveryOverride.NONE));
+    return nodeId;
   }
 
   /** Returns whether a node runs, and has caught up in every group of which it is a member. */

@@ -1,6 +1,7 @@
 package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
@@ -46,7 +47,8 @@ public final class SimulatedNode implements Environment, NodeProbe {
   // The replica that this run opened. It is kept after a removed node has destroyed it.
   private @Nullable Replica rootReplica;
 
-  SimulatedNode(SimulatedCluster cluster, int nodeId, boolean isDiskTrusted) {
+  SimulatedNode(
+      SimulatedCluster cluster, int nodeId, boolean isDiskTrusted, RecoveryOverride override) {
     ClusterSettings settings = cluster.getSettings();
     this.cluster = cluster;
     this.nodeId = nodeId;
@@ -59,8 +61,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
-    consensusFactory = cluster.getConsensus().createFactory(nodeId, process, this::recordReplica);
-    node = new Node(settings.createNodeConfig(nodeId, isDiskTrusted), this);
+    consensusFactory =
+        cluster.getConsensus().createFactory(nodeId, process, override, this::recordReplica);
+    node = new Node(settings.createNodeConfig(nodeId, isDiskTrusted, override.survivors()), this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();
   }
@@ -249,7 +252,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public boolean hasCaughtUp() {
-    return rootReplica != null && rootReplica.hasCaughtUp();
+    return rootReplica != null && rootReplica.hasEverCaughtUp();
   }
 
   /** {@code model} returns the node's limits for the size of its tables. */

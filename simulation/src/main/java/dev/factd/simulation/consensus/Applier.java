@@ -116,6 +116,23 @@ final class Applier {
     }
   }
 
+  /**
+   * Starts {@code epoch} in the state machine, and saves its state as the snapshot at that index.
+   * This applier then stops, and {@code reopener} runs.
+   */
+  void startEpoch(long epoch, Runnable reopener) {
+    queueCall(
+        () -> {
+          stateMachine.startEpoch(epoch);
+          ByteString state = writeSnapshot(stateMachine.captureSnapshot());
+          LogPosition epochPosition =
+              new LogPosition(Math.max(epoch, log.getLastPosition().term()), epoch);
+          log.putSnapshot(new RaftLog.Snapshot(epochPosition, log.getLastMembership(), state));
+          stop();
+          reopener.run();
+        });
+  }
+
   void reportLeaderStop() {
     if (isLeading) {
       isLeading = false;
@@ -147,16 +164,20 @@ final class Applier {
     loop.schedule(
         scheduler.drawLogUniform(100 * MICROSECOND, 300 * MILLISECOND),
         () -> {
-          ByteString.Output output = ByteString.newOutput();
-          try (capture) {
-            capture.writeTo(output);
-          } catch (IOException error) {
-            throw new UncheckedIOException(error);
-          }
-          log.putSnapshot(
-              new RaftLog.Snapshot(capturedPosition, membership, output.toByteString()));
+          ByteString state = writeSnapshot(capture);
+          log.putSnapshot(new RaftLog.Snapshot(capturedPosition, membership, state));
           isCapturing = false;
         });
+  }
+
+  private static ByteString writeSnapshot(StateMachine.Snapshot capture) {
+    ByteString.Output output = ByteString.newOutput();
+    try (capture) {
+      capture.writeTo(output);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    return output.toByteString();
   }
 
   private void queueCall(Runnable call) {

@@ -9,6 +9,14 @@ public final class Disk {
   final Map<Integer, RaftLog> logs = new TreeMap<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
+  /**
+   * Replaces one group's log with that of {@code source}, which may have none, and returns this.
+   */
+  public Disk replaceLog(int groupId, Disk source) {
+    logs.compute(groupId, (_, _) -> source.logs.get(groupId));
+    return this;
+  }
+
   @Override
   public String toString() {
     return logs.toString();

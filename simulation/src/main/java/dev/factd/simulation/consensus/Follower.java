@@ -1,6 +1,7 @@
 package dev.factd.simulation.consensus;
 
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.RecoveryEpoch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,13 @@ final class Follower {
       long commitIndex,
       LogPosition previous,
       List<RaftLog.Entry> entries,
-      RaftLog.@Nullable Snapshot snapshot) {}
+      RaftLog.@Nullable Snapshot snapshot) {
+    /** {@code index} must be that of {@code previous} or of one of the entries. */
+    LogPosition getPosition(long index) {
+      int offset = (int) (index - previous.index());
+      return offset == 0 ? previous : new LogPosition(entries.get(offset - 1).term(), index);
+    }
+  }
 
   private final Replica replica;
   private final int nodeId;
@@ -36,16 +43,28 @@ final class Follower {
     }
     replica.becomeFollower();
     replica.election.recordLeaderContact();
-    if (request.snapshot != null && !log.containsPosition(request.previous)) {
+    long appliedIndex = replica.getCommitIndex();
+    if (request.snapshot != null
+        && request.previous.index() > appliedIndex
+        && !log.containsPosition(request.previous)) {
       replica.trace("installs the snapshot at " + request.previous);
       log.putSnapshot(request.snapshot);
+      log.forcedMembership = null;
       replica.applier.loadSnapshot();
     }
-    boolean isAccepted = log.containsPosition(request.previous);
     long index = request.previous.index();
+    LogPosition last = request.getPosition(index + request.entries.size());
+    if (!request.entries.isEmpty() && RecoveryEpoch.isDue(last) && last.index() <= appliedIndex) {
+      replica.rejoin.raiseLowerBound(last);
+    }
+    // Applied entries equal the leader's, unless a recovery has lost them.
+    LogPosition lastSkipped = request.getPosition(Math.clamp(appliedIndex, index, last.index()));
+    boolean isAccepted = log.containsPosition(lastSkipped) && !log.conflictsWith(lastSkipped);
     if (isAccepted) {
       for (RaftLog.Entry entry : request.entries) {
-        log.putEntry(++index, entry);
+        if (++index > appliedIndex) {
+          log.putEntry(index, entry);
+        }
       }
       replica.commitThrough(Math.min(index, request.commitIndex));
     }

@@ -23,6 +23,9 @@ final class RaftLog {
   private Snapshot snapshot;
   private final List<Entry> entries = new ArrayList<>();
 
+  /** Replaces the last membership until the log grows. Unlike the rest, a restart loses it. */
+  @Nullable Membership forcedMembership;
+
   RaftLog(Membership initialMembership) {
     snapshot = new Snapshot(LogPosition.EMPTY, initialMembership, ByteString.EMPTY);
   }
@@ -65,7 +68,7 @@ final class RaftLog {
   }
 
   Membership getLastMembership() {
-    return getMembership(getLastIndex());
+    return forcedMembership != null ? forcedMembership : getMembership(getLastIndex());
   }
 
   /** Returns the voters of every membership from {@code firstIndex} on, except the last entry's. */
@@ -91,11 +94,19 @@ final class RaftLog {
         || (position.index() <= getLastIndex() && getPosition(position.index()).equals(position));
   }
 
+  /** Returns whether the entry at {@code position} is in the log, but has another term. */
+  boolean conflictsWith(LogPosition position) {
+    return position.index() >= getSnapshotIndex()
+        && position.index() <= getLastIndex()
+        && !getPosition(position.index()).equals(position);
+  }
+
   /** Stores an entry at {@code index}, and drops a conflicting suffix. */
   void putEntry(long index, Entry entry) {
     if (!containsPosition(new LogPosition(entry.term, index))) {
       entries.subList(toOffset(index), entries.size()).clear();
       entries.add(entry);
+      forcedMembership = null;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -16,9 +17,10 @@ import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.core.api.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * A small Raft behind the production {@link Rejoin} rule. It has no pre-vote and no leader lease,
+ * A small Raft behind the production {@link Rejoin} rule. It has few pre-votes and no leader lease,
  * so it changes leaders in more situations than the production library. It runs on its own loop,
  * and a message is a call that the network delivers to another replica. This class holds the role
  * and the commit index, and connects the parts.
@@ -35,17 +37,21 @@ public final class Replica implements ConsensusGroup {
   final SimulatedConsensus consensus;
   final RaftLog log;
   final EventLoop loop;
-  final Applier applier;
-  final Rejoin rejoin;
   final Election election;
   final Replicator replicator;
   final Follower follower;
   final MemberChanges memberChanges;
   Role role = Role.FOLLOWER;
+  // The start of a recovery epoch replaces both, as it reopens a production replica.
+  Applier applier;
+  Rejoin rejoin;
+  private final Supplier<Applier> applierFactory;
+  private final CommittedMembers knownMembers;
   private final int nodeId;
   private final int groupId;
   private final DelayQueue appendQueue;
-  private boolean isDestroyed;
+  private boolean isClosed;
+  private boolean hadCaughtUpBeforeEpoch;
 
   Replica(
       SimulatedConsensus consensus,
@@ -54,21 +60,39 @@ public final class Replica implements ConsensusGroup {
       CommittedMembers knownMembers,
       RaftLog log,
       EventLoop loop,
-      Applier applier) {
+      RecoveryOverride override,
+      Supplier<Applier> applierFactory) {
     this.consensus = consensus;
     this.nodeId = nodeId;
     this.groupId = groupId;
     this.log = log;
     this.loop = loop;
-    this.applier = applier;
+    this.knownMembers = knownMembers;
+    this.applierFactory = applierFactory;
+    this.applier = applierFactory.get();
+    log.forcedMembership = null;
     this.appendQueue = new DelayQueue(loop, this::submitTask);
-    long firstQueryId = consensus.scheduler.getRandom().nextLong();
-    this.rejoin =
-        new Rejoin(nodeId, knownMembers, RecoveryOverride.NONE, firstQueryId, new RejoinHost());
+    this.rejoin = createRejoin(override);
     this.election = new Election(this);
     this.replicator = new Replicator(this);
     this.follower = new Follower(this);
     this.memberChanges = new MemberChanges(this);
+  }
+
+  private Rejoin createRejoin(RecoveryOverride override) {
+    long firstQueryId = consensus.scheduler.getRandom().nextLong();
+    return new Rejoin(nodeId, knownMembers, override, firstQueryId, new RejoinHost());
+  }
+
+  private void reopenAfterEpoch() {
+    trace("has started the epoch at " + log.getLastPosition());
+    role = Role.FOLLOWER;
+    election.resetDeadline();
+    hadCaughtUpBeforeEpoch = hasEverCaughtUp();
+    applier = applierFactory.get();
+    applier.loadSnapshot();
+    rejoin = createRejoin(RecoveryOverride.NONE);
+    rejoin.trustDisk();
   }
 
   void start(boolean isPreferredLeader) {
@@ -100,6 +124,11 @@ public final class Replica implements ConsensusGroup {
 
   public boolean hasCaughtUp() {
     return applier.hasCaughtUp();
+  }
+
+  /** Unlike {@link #hasCaughtUp}, it stays true when this replica starts a recovery epoch. */
+  public boolean hasEverCaughtUp() {
+    return hadCaughtUpBeforeEpoch || hasCaughtUp();
   }
 
   /** Campaigns now, as after a timeout. */
@@ -167,28 +196,30 @@ public final class Replica implements ConsensusGroup {
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException(
-        "the simulation has no recovery epoch that closes a replica");
+    if (!isClosed) {
+      isClosed = true;
+      applier.stop();
+      consensus.removeReplica(nodeId, groupId);
+    }
   }
 
   @Override
   public void destroy() {
-    isDestroyed = true;
-    applier.stop();
-    consensus.removeReplica(nodeId, groupId);
+    close();
+    consensus.deleteLog(nodeId, groupId);
   }
 
   void submitTask(Runnable task) {
     loop.execute(
         () -> {
-          if (!isDestroyed) {
+          if (!isClosed) {
             task.run();
           }
         });
   }
 
   private void runTick() {
-    if (isDestroyed) {
+    if (isClosed) {
       return;
     }
     rejoin.onTick();
@@ -205,11 +236,17 @@ public final class Replica implements ConsensusGroup {
       consensus.checkCommit(groupId, index, log.getEntry(index));
       applier.applyNextEntry();
       if (isLeader() && applier.getPosition().term() == log.term) {
-        applier.reportLeaderStart(log.term);
+        if (RecoveryEpoch.isDue(applier.getPosition())) {
+          applier.startEpoch(log.term, this::reopenAfterEpoch);
+        } else {
+          applier.reportLeaderStart(log.term);
+        }
       }
     }
     LogPosition target = rejoin.getCatchUpTarget();
-    if (target != null && applier.getPosition().isAtLeast(target)) {
+    if (target != null
+        && applier.getPosition().isAtLeast(target)
+        && !RecoveryEpoch.isDue(applier.getPosition())) {
       applier.reportCaughtUp();
     }
   }
@@ -265,7 +302,8 @@ public final class Replica implements ConsensusGroup {
 
     @Override
     public void forceMembers(Members members) {
-      throw new IllegalStateException("forceMembers needs survivors, and none were given");
+      log.forcedMembership = new Membership(members, List.of());
+      becomeFollower();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.factd.simulation.consensus;
 
+import dev.factd.consensus.RecoveryEpoch;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +103,11 @@ final class Replicator {
     progress.lastReplyNanos = replica.loop.getNanoTime();
     // A rejection may lower matchIndex: the follower may have lost its disk.
     progress.matchIndex = isAccepted ? Math.max(progress.matchIndex, matchIndex) : matchIndex;
-    progress.nextIndex = progress.matchIndex + 1;
+    progress.nextIndex = Math.min(progress.matchIndex, log.getLastIndex()) + 1;
+    if (!isAccepted && RecoveryEpoch.isDue(log.getLastPosition())) {
+      // The follower may have applied entries that the recovery has lost.
+      progress.matchIndex = 0;
+    }
     if (!isAccepted || matchIndex >= commitIndex) {
       progress.caughtUpUntilNanos = progress.lastReplyNanos + (isAccepted ? MAX_LAG_NANOS : 0);
     }

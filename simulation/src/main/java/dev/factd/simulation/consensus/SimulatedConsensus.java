@@ -6,6 +6,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedConsensus {
   public static final int ROOT_GROUP_ID = 0;
 
+  /** The wall clock at the start of a simulation, in microseconds since 1970. */
+  private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
+
   private record Address(int nodeId, int groupId) {}
 
   private record Group(
@@ -40,6 +44,7 @@ public final class SimulatedConsensus {
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
   private final Map<Integer, Disk> disks = new HashMap<>();
   private final Map<Integer, Group> groups = new TreeMap<>();
+  private boolean mayHaveLostEntries;
 
   public SimulatedConsensus(Scheduler scheduler, Network network, RaftSettings settings) {
     this.scheduler = scheduler;
@@ -47,14 +52,33 @@ public final class SimulatedConsensus {
     this.settings = settings;
   }
 
+  /**
+   * Returns the override of a node that starts now with a recovery flag. From then on a group may
+   * replace committed entries, or be founded again, so only the API's oracle checks it.
+   */
+  public RecoveryOverride createOverride(boolean isDiskTrusted, Set<Integer> survivorIds) {
+    mayHaveLostEntries = true;
+    return new RecoveryOverride(
+        isDiskTrusted,
+        survivorIds,
+        START_CLOCK_MICROS + scheduler.getTimeNanos() / Scheduler.MICROSECOND);
+  }
+
   public ConsensusFactory createFactory(
-      int nodeId, SimulatedProcess process, Consumer<Replica> openListener) {
+      int nodeId,
+      SimulatedProcess process,
+      RecoveryOverride startOverride,
+      Consumer<Replica> openListener) {
     return new ConsensusFactory() {
       private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
+      // startOverride concerns only the files that the node had at its start.
+      private final Set<Integer> changedGroupIds = new HashSet<>();
+      private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
 
       @Override
       public void markNewGroup(int groupId) {
         neverOpenedGroupIds.add(groupId);
+        changedGroupIds.add(groupId);
       }
 
       @Override
@@ -64,18 +88,32 @@ public final class SimulatedConsensus {
 
       @Override
       public void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
-        throw new UnsupportedOperationException(
-            "cannot force the members of group " + groupId + ": recovery epochs are not simulated");
+        nextOverrides.put(groupId, createOverride(false, survivorIds));
       }
 
       @Override
       public void quarantineGroup(int groupId) {
+        Replica replica = findReplica(nodeId, groupId);
+        if (replica != null) {
+          replica.close();
+        }
         deleteGroup(groupId);
       }
 
       @Override
       public void deleteGroup(int groupId) {
-        getDisk(nodeId).logs.remove(groupId);
+        changedGroupIds.add(groupId);
+        deleteLog(nodeId, groupId);
+      }
+
+      private RecoveryOverride takeOverride(int groupId) {
+        RecoveryOverride override =
+            changedGroupIds.add(groupId) ? startOverride : RecoveryOverride.NONE;
+        if (groupId == ROOT_GROUP_ID
+            && listStoredGroupIds().stream().anyMatch(id -> id != ROOT_GROUP_ID)) {
+          return override.requireEpoch();
+        }
+        return Objects.requireNonNullElse(nextOverrides.remove(groupId), override);
       }
 
       @Override
@@ -93,9 +131,16 @@ public final class SimulatedConsensus {
                 .computeIfAbsent(
                     groupId, id -> new RaftLog(new Membership(knownMembers.members(), List.of())));
         SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
-        Applier applier = new Applier(scheduler, settings, log, loop, stateMachine, executor);
         Replica replica =
-            new Replica(SimulatedConsensus.this, nodeId, groupId, knownMembers, log, loop, applier);
+            new Replica(
+                SimulatedConsensus.this,
+                nodeId,
+                groupId,
+                knownMembers,
+                log,
+                loop,
+                takeOverride(groupId),
+                () -> new Applier(scheduler, settings, log, loop, stateMachine, executor));
         Address address = new Address(nodeId, groupId);
         replicas.put(address, replica);
         process.addCrashListener(() -> replicas.remove(address));
@@ -127,6 +172,13 @@ public final class SimulatedConsensus {
   }
 
   public Members getCommittedMembers(int groupId) {
+    if (mayHaveLostEntries) {
+      return replicas.values().stream()
+          .filter(replica -> replica.getGroupId() == groupId && replica.isLeader())
+          .map(replica -> replica.log.getMembership(replica.getCommitIndex()).getEffectiveMembers())
+          .findFirst()
+          .orElse(new Members(List.of(), List.of()));
+    }
     Group group = getGroup(groupId);
     return group.committed.isEmpty()
         ? group.initialMembers
@@ -153,6 +205,7 @@ public final class SimulatedConsensus {
 
   /** Replaces the disk of a node that is not running. */
   public void replaceDisk(int nodeId, Disk disk) {
+    scheduler.trace(() -> "node " + nodeId + " gets the disk " + disk);
     disks.put(nodeId, disk);
   }
 
@@ -171,16 +224,23 @@ public final class SimulatedConsensus {
 
   void removeReplica(int nodeId, int groupId) {
     replicas.remove(new Address(nodeId, groupId));
+  }
+
+  void deleteLog(int nodeId, int groupId) {
     getDisk(nodeId).logs.remove(groupId);
   }
 
   void checkLeader(int groupId, long term, int nodeId) {
     Integer other = getGroup(groupId).leadersByTerm.put(term, nodeId);
     Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
-        other == null, () -> "group " + groupId + " has two leaders in term " + term);
+        other == null || mayHaveLostEntries,
+        () -> "group " + groupId + " has two leaders in term " + term);
   }
 
   void checkCommit(int groupId, long index, RaftLog.Entry entry) {
+    if (mayHaveLostEntries) {
+      return;
+    }
     List<RaftLog.Entry> committed = getGroup(groupId).committed;
     if (index > committed.size()) {
       committed.add(entry);

@@ -289,6 +289,13 @@ final class EvidenceLog {
         .anyMatch(delete -> delete.startNanos <= timeNanos);
   }
 
+  /** Returns whether the fact was deleted in {@code (afterRevision, lastRevision]}. */
+  boolean hasDelete(String factKey, long afterRevision, long lastRevision) {
+    return getEntries(Key.ofFact(factKey)).tailMap(afterRevision, false).entrySet().stream()
+        .anyMatch(
+            entry -> entry.getKey() <= lastRevision && entry.getValue().change.hasDeleteFact());
+  }
+
   /** Returns whether the fact has a definition throughout an interval, in every linearization. */
   boolean mustExist(String factKey, long startNanos, long endNanos) {
     List<Interval> deletes = findIntervals(factKey, 0, Change.ChangeCase.DELETE_FACT);

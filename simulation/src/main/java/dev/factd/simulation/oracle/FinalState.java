@@ -13,14 +13,29 @@ public final class FinalState {
   private final Catalog catalog;
   private final EvidenceLog log;
   private final long timeNanos;
-  private final Recomputation recomputation;
+  final Recomputation recomputation;
 
   public FinalState(History history, Catalog catalog) {
+    this(history, catalog, new EvidenceLog(history), history.scheduler.getTimeNanos(), Map.of());
+  }
+
+  private FinalState(
+      History history,
+      Catalog catalog,
+      EvidenceLog log,
+      long timeNanos,
+      Map<String, Long> laterValues) {
     this.history = history;
     this.catalog = catalog;
-    this.log = new EvidenceLog(history);
-    this.timeNanos = history.scheduler.getTimeNanos();
-    this.recomputation = new Recomputation(log, catalog, History.NEVER, this::mustExist);
+    this.log = log;
+    this.timeNanos = timeNanos;
+    this.recomputation =
+        new Recomputation(log, catalog, History.NEVER, this::mustExist, laterValues);
+  }
+
+  /** Returns the state in which evidence records have since been set to {@code laterValues}. */
+  FinalState withEvidence(Map<String, Long> laterValues) {
+    return new FinalState(history, catalog, log, timeNanos, laterValues);
   }
 
   /** Returns the facts whose existence the history leaves open. Define them, then ask again. */

@@ -1,5 +1,6 @@
 package dev.factd.simulation.oracle;
 
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
@@ -140,6 +141,9 @@ public final class History {
   final Map<String, NavigableMap<Long, Notice>> notices = new LinkedHashMap<>();
   private final Map<String, KnownVersions> knownVersions = new HashMap<>();
   private long knownRevision;
+  boolean mayHaveLostWrites;
+  // The known revision when all nodes last stopped for a recovery, or 0.
+  long revisionBeforeRecovery;
 
   public History(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -147,6 +151,20 @@ public final class History {
 
   public long getKnownRevision() {
     return knownRevision;
+  }
+
+  /** Returns whether only a {@link RecoveryChecker} can judge the end of this history. */
+  public boolean mayHaveLostWrites() {
+    return mayHaveLostWrites;
+  }
+
+  /**
+   * Returns whether a recovery has followed the revision of {@code notice}. The notice may then be
+   * lost, or stem from a survivor's uncommitted entry whose version another commit has had.
+   */
+  public boolean precedesRecovery(Notice notice) {
+    return revisionBeforeRecovery > 0
+        && !RecoveryEpoch.isBetween(revisionBeforeRecovery, notice.getRevision());
   }
 
   /** Returns the fact key of every lease so far, in the order of the grants. */

@@ -147,6 +147,9 @@ public final class HistoryChecker {
     if (isComplete && notice.getIsWithdrawn()) {
       checkWithdrawal(notice, previousEntry == null ? null : previousEntry.getValue());
     }
+    if (isComplete && previousEntry != null) {
+      checkDeleteIsAnnounced(previousEntry.getValue().notice(), notice);
+    }
     if (!commit.hasValue()) {
       return;
     }
@@ -173,6 +176,14 @@ public final class HistoryChecker {
             || !commit.isComputed()
             || previous.evaluation().value == evaluation.value,
         () -> "is_unchanged is set although the value changed: " + notice);
+  }
+
+  private void checkDeleteIsAnnounced(Notice previous, Notice notice) {
+    P4_NOTICE_IS_DELIVERED.check(
+        previous.getIsDeleted()
+            || notice.getIsDeleted()
+            || !log.hasDelete(notice.getKey(), previous.getRevision(), notice.getRevision()),
+        () -> "no notice announces the delete between " + previous + " and " + notice);
   }
 
   /** A commit is withdrawn at most once, and only after it went stale. */

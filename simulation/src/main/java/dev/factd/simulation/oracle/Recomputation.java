@@ -45,9 +45,21 @@ final class Recomputation {
   private final Catalog catalog;
   private final long revision;
   private final Predicate<String> isDefined;
+  private final Map<String, Long> laterValues;
   private final Map<String, Evaluation> evaluations = new HashMap<>();
 
   Recomputation(EvidenceLog log, Catalog catalog, long revision, Predicate<String> isDefined) {
+    this(log, catalog, revision, isDefined, Map.of());
+  }
+
+  /** {@code laterValues} replaces the values that evidence records have in {@code log}. */
+  Recomputation(
+      EvidenceLog log,
+      Catalog catalog,
+      long revision,
+      Predicate<String> isDefined,
+      Map<String, Long> laterValues) {
+    this.laterValues = laterValues;
     this.log = log;
     this.catalog = catalog;
     this.revision = revision;
@@ -81,12 +93,17 @@ final class Recomputation {
     return evaluation;
   }
 
+  Set<Long> getCandidateValues(Key evidenceKey) {
+    Long laterValue = laterValues.get(evidenceKey.name());
+    return laterValue == null ? log.getCandidateValues(evidenceKey, revision) : Set.of(laterValue);
+  }
+
   /** Returns null, and sets the state of {@code reader}, if the input has no value. */
   private @Nullable Long readInput(Evaluation reader, Key key) {
     reader.directInputs.add(key);
     if (key.isEvidence()) {
       reader.closure.add(key);
-      Set<Long> candidates = log.getCandidateValues(key, revision);
+      Set<Long> candidates = getCandidateValues(key);
       if (candidates.size() == 1) {
         return candidates.iterator().next();
       }

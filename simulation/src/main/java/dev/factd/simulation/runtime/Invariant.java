@@ -38,6 +38,12 @@ public enum Invariant {
   WAIT_COVERS_DEPENDENTS,
   /** A listing has every fact that matched throughout, and no fact that does not match. */
   LISTING_MATCHES_FACTS,
+  /**
+   * A recovery keeps or loses each write as a whole, and VALID values follow from those it keeps.
+   */
+  RECOVERED_STATE_IS_CONSISTENT,
+  /** After a recovery, revisions, fact versions and fencing tokens exceed all earlier ones. */
+  RECOVERY_REUSES_NO_NUMBER,
   /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */
   REQUEST_IS_ANSWERED,
   /** After faults stop, every fact reaches its recomputed state and all backlogs drain. */

@@ -1,0 +1,212 @@
+package dev.factd.simulation.oracle;
+
+import static dev.factd.simulation.runtime.Invariant.RECOVERED_STATE_IS_CONSISTENT;
+import static dev.factd.simulation.runtime.Invariant.RECOVERY_REUSES_NO_NUMBER;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.FencingToken;
+import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * The oracle of a recovery that may lose acknowledged writes. It starts from a converged cluster.
+ * From then on, one client sends one write at a time. Each changes only evidence, and puts its own
+ * marker key. The surviving writes need not be a prefix: a survivor may have been a deposed leader,
+ * with a later write in its log but not an earlier one.
+ */
+public final class RecoveryChecker {
+  private static final Comparator<FencingToken> TOKEN_ORDER =
+      Comparator.comparingLong(FencingToken::getTerm).thenComparingLong(FencingToken::getCounter);
+
+  /** A state that a lookup may show if it overlaps {@code [startNanos, endNanos]}. */
+  private record Period(FinalState state, long startNanos, long endNanos) {}
+
+  /** What any node had revealed when all nodes stopped. */
+  private record Crash(
+      long timeNanos,
+      long revision,
+      int writeCount,
+      Map<String, Long> versions,
+      Map<String, History.LeaseId> leaseIds) {}
+
+  private final History history;
+  private final Catalog catalog;
+  private final FinalState initialState;
+  private final int firstWriteIndex;
+  private Crash crash;
+  private List<History.Write> survivingWrites = List.of();
+
+  public RecoveryChecker(History history, Catalog catalog) {
+    this.history = history;
+    this.catalog = catalog;
+    this.initialState = new FinalState(history, catalog);
+    this.firstWriteIndex = history.writes.size();
+    this.crash = captureCrash();
+    history.mayHaveLostWrites = true;
+  }
+
+  /** {@code writeIndex} counts the writes since this checker's creation, from 0. */
+  public static String getMarkerKey(int writeIndex) {
+    return "marker " + writeIndex;
+  }
+
+  /** Call it while all nodes are down before the recovery, and no request is in flight. */
+  public void recordCrash() {
+    crash = captureCrash();
+    history.revisionBeforeRecovery = crash.revision;
+  }
+
+  private Crash captureCrash() {
+    Map<String, Long> versions = new HashMap<>();
+    catalog.getFactKeys().forEach(key -> versions.put(key, history.getKnownVersions(key).newest()));
+    return new Crash(
+        history.scheduler.getTimeNanos(),
+        history.getKnownRevision(),
+        listWrites().size(),
+        versions,
+        Map.copyOf(history.newestLeaseIds));
+  }
+
+  /**
+   * Checks the evidence after the recovery and before the next write, and returns the number of
+   * acknowledged writes that it lacks. {@code response} must start with all marker keys, in order.
+   */
+  public int checkRecoveredEvidence(GetResponse response) {
+    List<History.Write> writes = listWrites();
+    survivingWrites =
+        IntStream.range(0, writes.size())
+            .filter(index -> response.getRecords(index).getVersion() > 0)
+            .mapToObj(writes::get)
+            .toList();
+    Recomputation expected = getExpectedState().recomputation;
+    for (EvidenceRecord record : response.getRecordsList()) {
+      RECOVERED_STATE_IS_CONSISTENT.check(
+          expected
+              .getCandidateValues(Key.ofEvidence(record.getKey()))
+              .contains(decodeValue(record)),
+          () -> record + " does not follow from the writes whose markers are in " + response);
+    }
+    return (int)
+        writes.stream()
+            .filter(write -> write.response != null && !survivingWrites.contains(write))
+            .count();
+  }
+
+  /** Returns the state after the surviving writes and all writes since the recovery. */
+  public FinalState getExpectedState() {
+    return listPeriods().getLast().state;
+  }
+
+  /** Returns the facts whose last notice precedes the recovery, or does not match their status. */
+  public List<String> listKeysWithoutNotice() {
+    FinalState expected = getExpectedState();
+    List<String> keys = new ArrayList<>(expected.getKeysWithoutFinalNotice());
+    catalog.getFactKeys().stream()
+        .filter(key -> expected.getExpectedStatus(key) == FactStatus.FACT_STATUS_VALID)
+        .filter(key -> history.getNotices(key).higherKey(getVersionAtCrash(key)) == null)
+        .forEach(keys::add);
+    return keys;
+  }
+
+  /** Checks every lookup, lease and write since the recovery. */
+  public void checkHistory() {
+    List<Period> periods = listPeriods();
+    for (History.Lookup lookup : history.lookups) {
+      if (lookup.start().timeNanos() > crash.timeNanos
+          && lookup.result().getStatus() == FactStatus.FACT_STATUS_VALID) {
+        checkValidResult(lookup, periods);
+      }
+    }
+    history.grants.forEach(
+        (id, grant) -> {
+          History.LeaseId earlierId = crash.leaseIds.get(grant.key);
+          RECOVERY_REUSES_NO_NUMBER.check(
+              grant.timeNanos <= crash.timeNanos
+                  || earlierId == null
+                  || TOKEN_ORDER.compare(id.token(), earlierId.token()) > 0,
+              () -> grant.key + " got the lease " + id + " after " + earlierId);
+        });
+    for (History.Write write : listWrites().stream().skip(crash.writeCount).toList()) {
+      WriteResponse response = write.response;
+      RECOVERY_REUSES_NO_NUMBER.check(
+          response == null || response.getRevision() > crash.revision,
+          () -> "a write got " + response + " after revision " + crash.revision);
+    }
+  }
+
+  private void checkValidResult(History.Lookup lookup, List<Period> periods) {
+    long version = lookup.result().getVersion();
+    RECOVERY_REUSES_NO_NUMBER.check(
+        version > getVersionAtCrash(lookup.key()) && version >= lookup.knownVersions().newest(),
+        () ->
+            lookup
+                + " follows version "
+                + getVersionAtCrash(lookup.key())
+                + " before the recovery");
+    if (lookup.result().getValue().isEmpty()) {
+      // An explanation has no value.
+      return;
+    }
+    long value = Values.decodeValue(lookup.result().getValue());
+    List<Recomputation.Evaluation> candidates =
+        periods.stream()
+            .filter(
+                period ->
+                    period.startNanos <= lookup.endNanos()
+                        && lookup.start().timeNanos() <= period.endNanos)
+            .map(period -> period.state.recomputation.evaluateFact(lookup.key()))
+            .toList();
+    RECOVERED_STATE_IS_CONSISTENT.check(
+        candidates.stream()
+            .anyMatch(each -> each.state == Recomputation.State.COMPUTED && each.value == value),
+        () -> lookup + " is none of " + candidates);
+  }
+
+  private List<Period> listPeriods() {
+    List<History.Write> writes = listWrites();
+    Map<String, Long> values = new HashMap<>();
+    survivingWrites.forEach(write -> applyWrite(write, values));
+    List<Period> periods = new ArrayList<>();
+    long startNanos = crash.timeNanos;
+    for (History.Write write : writes.subList(crash.writeCount, writes.size())) {
+      periods.add(
+          new Period(initialState.withEvidence(Map.copyOf(values)), startNanos, write.endNanos));
+      applyWrite(write, values);
+      startNanos = write.start.timeNanos();
+    }
+    periods.add(new Period(initialState.withEvidence(values), startNanos, History.NEVER));
+    return periods;
+  }
+
+  private List<History.Write> listWrites() {
+    return history.writes.values().stream().skip(firstWriteIndex).toList();
+  }
+
+  private long getVersionAtCrash(String key) {
+    return Objects.requireNonNull(crash.versions.get(key), key);
+  }
+
+  private static void applyWrite(History.Write write, Map<String, Long> values) {
+    for (Change change : write.request.getChangesList()) {
+      values.put(
+          Objects.requireNonNull(Key.ofChange(change)).name(),
+          change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT);
+    }
+  }
+
+  private static long decodeValue(EvidenceRecord record) {
+    return Values.decodeRecord(record.getVersion(), record.getValue());
+  }
+}
