@@ -1,9 +1,5 @@
 package dev.factd.core.inspect;
 
-import com.google.common.base.Ticker;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
@@ -21,7 +17,6 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
 import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InspectionRequest;
-import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
@@ -36,7 +31,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,8 +48,6 @@ public final class FactInspector {
 
   // A commit may have read more keys than a definition can have.
   private static final int MAX_HINT_BYTES = 2 << 20;
-  private static final int MAX_FOLLOWED_WRITE_COUNT = 1024;
-  private static final Duration FOLLOWED_WRITE_TIMEOUT = Duration.ofSeconds(30);
 
   private record WaitingScan(long revision, Runnable onApplied, Runnable onLeaderStop) {}
 
@@ -66,8 +58,7 @@ public final class FactInspector {
   private final RepairView repairs;
   private final CoalescedTask poll;
   private final FactLister lister;
-  private final LoadingCache<ProgressQuery, WriteProgress> writes;
-  private final CoalescedTask expiry;
+  private final FollowedWrites writes;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
 
   // In ascending order of revision.
@@ -87,22 +78,7 @@ public final class FactInspector {
     this.repairs = repairs;
     this.poll = new CoalescedTask(loop, this::resumeScans);
     this.lister = new FactLister(evidence, store, log, repairs);
-    this.writes =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAX_FOLLOWED_WRITE_COUNT)
-            .expireAfterAccess(FOLLOWED_WRITE_TIMEOUT)
-            .ticker(
-                new Ticker() {
-                  @Override
-                  public long read() {
-                    return loop.getNanoTime();
-                  }
-                })
-            .build(
-                CacheLoader.from(
-                    query -> new WriteProgress(query, loop, evidence, store, log, repairs)));
-    this.expiry = new CoalescedTask(loop, this::expireWrites);
+    this.writes = new FollowedWrites(loop, evidence, store, log, repairs);
   }
 
   public void receiveRequest(
@@ -113,25 +89,16 @@ public final class FactInspector {
           onLeaderStop);
       return;
     }
-    writes
-        .getUnchecked(request.getProgress())
-        .readProgress(
-            reply -> {
-              Runnable sendReply = () -> replier.accept(ShardReply.newBuilder().setProgress(reply));
-              if (reply.getProgress().getStaleCount() > 0) {
-                sendReply.run();
-              } else {
-                log.addCallback(sendReply, onLeaderStop); // The last commits may still be pending.
-              }
-            });
-    expireWrites();
-  }
-
-  private void expireWrites() {
-    writes.cleanUp();
-    if (writes.size() > 0) {
-      expiry.scheduleRun(FOLLOWED_WRITE_TIMEOUT.toNanos());
-    }
+    writes.readProgress(
+        request.getProgress(),
+        reply -> {
+          Runnable sendReply = () -> replier.accept(ShardReply.newBuilder().setProgress(reply));
+          if (reply.getProgress().getStaleCount() > 0) {
+            sendReply.run();
+          } else {
+            log.addCallback(sendReply, onLeaderStop); // The last commits may still be pending.
+          }
+        });
   }
 
   public void explain(String key, Consumer<ExplainResponse> onResponse, Runnable onLeaderStop) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows the repairs of one write's dependents in one shard. It collects candidates once, and each
  * later pass drops those that are repaired, so commits do no work for it. Passes run in bounded
- * steps on the shard loop. See journal/repair-progress.md.
+ * steps on the shard loop. It collects them again if they are dropped for another write's. See
+ * journal/repair-progress.md.
  */
 final class WriteProgress {
   private static final int STEP_SIZE = 1024;
@@ -39,6 +40,13 @@ final class WriteProgress {
           .setProgress(RepairProgress.newBuilder().setIsScanning(true))
           .build();
 
+  /** Decides whether a write may hold a number of candidates. */
+  interface Budget {
+    boolean tryReserve(WriteProgress requester, long candidateCount);
+  }
+
+  private final ProgressQuery query;
+  private final Budget budget;
   private final TermLoop loop;
   private final FactStore store;
   private final LeaderLog log;
@@ -54,6 +62,11 @@ final class WriteProgress {
   private Pass pass = new Pass();
   private Pass previousPass = new Pass();
   private boolean isPassUnfinished;
+  private boolean hasCandidates;
+  // The number of candidates that were last dropped.
+  private long droppedCount;
+  private boolean hasUndeterminedFacts;
+  private long passIntervalNanos;
   // Not empty while a step is queued.
   private final List<Consumer<ShardProgress>> callbacks = new ArrayList<>();
   private @Nullable RepairProgress progress;
@@ -83,16 +96,48 @@ final class WriteProgress {
       EvidenceTable evidence,
       FactStore store,
       LeaderLog log,
-      RepairView repairs) {
+      RepairView repairs,
+      Budget budget) {
+    this.query = query;
+    this.budget = budget;
     this.loop = loop;
     this.store = store;
     this.log = log;
     this.repairs = repairs;
     revision = query.getRevision();
     keys = new WrittenKeys(query, evidence, store.getSegments(), repairs);
-    if (keys.areIndexed()) {
-      unvisitedKeyHashes.addAll(query.getKeyHashesList());
-    }
+  }
+
+  boolean isRunning() {
+    return !callbacks.isEmpty();
+  }
+
+  long countCandidates() {
+    return (long) unvisitedTags.size()
+        + visitedTags.size()
+        + unindexedHashes.size()
+        + uncheckedHashes.size()
+        + pass.remainingHashes.size();
+  }
+
+  /** Frees the candidates, and abandons any pass. The last pass's counts remain. */
+  void dropCandidates() {
+    droppedCount = countCandidates();
+    hasCandidates = false;
+    pass = new Pass();
+    clearPassState();
+  }
+
+  private void clearPassState() {
+    isPassUnfinished = false;
+    previousPass = new Pass();
+    uncheckedHashes = new LongArrayList();
+    unvisitedTags = new IntArrayList();
+    unvisitedKeyHashes.clear();
+    visitedTags.clear();
+    visitedTags.trim();
+    unindexedHashes.clear();
+    unindexedHashes.trim();
   }
 
   /** {@code callback} does not run if the term ends first. */
@@ -101,9 +146,10 @@ final class WriteProgress {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
       callback.accept(SCANNING);
-    } else if (progress != null
-        && loop.getNanoTime() - passEndNanos < PASS_INTERVAL_NANOS * pass.estimateCost()) {
+    } else if (progress != null && loop.getNanoTime() - passEndNanos < passIntervalNanos) {
       callback.accept(createReply(progress));
+    } else if (!hasCandidates && !budget.tryReserve(this, droppedCount)) {
+      callback.accept(createDeferredReply());
     } else {
       callbacks.add(callback);
       if (!isPassUnfinished) {
@@ -117,9 +163,13 @@ final class WriteProgress {
     isPassUnfinished = true;
     previousPass = pass;
     pass = new Pass();
-    if (progress != null) {
+    if (hasCandidates) {
       uncheckedHashes = previousPass.remainingHashes;
       return;
+    }
+    hasCandidates = true;
+    if (keys.areIndexed()) {
+      unvisitedKeyHashes.addAll(query.getKeyHashesList());
     }
     unindexedHashes.addAll(
         keys.areIndexed() ? repairs.copyRunHashes() : repairs.copyRepairHashes());
@@ -151,7 +201,12 @@ final class WriteProgress {
         return;
       }
     }
-    loop.execute(this::runStep);
+    if (budget.tryReserve(this, countCandidates())) {
+      loop.execute(this::runStep);
+    } else {
+      dropCandidates();
+      runCallbacks(createDeferredReply());
+    }
   }
 
   private void checkCandidate(long hash) {
@@ -189,19 +244,15 @@ final class WriteProgress {
   }
 
   private void finishPass() {
-    isPassUnfinished = false;
-    previousPass = new Pass();
-    visitedTags.clear();
-    visitedTags.trim();
-    unvisitedTags.trim();
-    unindexedHashes.clear();
-    unindexedHashes.trim();
+    clearPassState();
     RepairProgress next =
         RepairProgress.newBuilder()
             .setStaleCount(pass.getStaleCount())
             .setFailedCount(pass.failedHashes.size())
             .build();
     passEndNanos = loop.getNanoTime();
+    passIntervalNanos = PASS_INTERVAL_NANOS * pass.estimateCost();
+    hasUndeterminedFacts = pass.undeterminedCount > 0;
     if (!Objects.equals(next, progress)) {
       changedNanos = passEndNanos;
     }
@@ -215,10 +266,15 @@ final class WriteProgress {
     waiting.forEach(callback -> callback.accept(reply));
   }
 
+  /** A FAILED fact may have become STALE since the last pass, so only its stale count is reused. */
+  private ShardProgress createDeferredReply() {
+    return progress == null || progress.getStaleCount() == 0 ? SCANNING : createReply(progress);
+  }
+
   private ShardProgress createReply(RepairProgress counts) {
     return ShardProgress.newBuilder()
         .setProgress(counts)
-        .setHasUndeterminedFacts(pass.undeterminedCount > 0)
+        .setHasUndeterminedFacts(hasUndeterminedFacts)
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

@@ -1,0 +1,84 @@
+package dev.factd.core.inspect;
+
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.log.LeaderLog;
+import dev.factd.core.log.TermLoop;
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.wire.ProgressQuery;
+import dev.factd.core.wire.ShardProgress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps the {@link WriteProgress} of each awaited write, and bounds their memory. */
+final class FollowedWrites {
+  private static final int MAX_WRITE_COUNT = 1024;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  // A write with at most this many candidates is not counted.
+  private static final int EXEMPT_CANDIDATE_COUNT = 1024;
+  // A single write may have more.
+  private static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
+
+  private final LoadingCache<ProgressQuery, WriteProgress> writes;
+  private final CoalescedTask expiry;
+
+  FollowedWrites(
+      TermLoop loop, EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs) {
+    writes =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_WRITE_COUNT)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return loop.getNanoTime();
+                  }
+                })
+            .build(
+                CacheLoader.from(
+                    query ->
+                        new WriteProgress(
+                            query, loop, evidence, store, log, repairs, this::tryReserve)));
+    expiry = new CoalescedTask(loop, this::expireWrites);
+  }
+
+  /** See {@link WriteProgress#readProgress}. */
+  void readProgress(ProgressQuery query, Consumer<ShardProgress> callback) {
+    writes.getUnchecked(query).readProgress(callback);
+    expireWrites();
+  }
+
+  /** Idle writes lose their candidates first. Only running passes can refuse {@code requester}. */
+  private boolean tryReserve(WriteProgress requester, long candidateCount) {
+    if (candidateCount <= EXEMPT_CANDIDATE_COUNT) {
+      return true;
+    }
+    List<WriteProgress> others =
+        writes.asMap().values().stream()
+            .filter(write -> write != requester && write.countCandidates() > EXEMPT_CANDIDATE_COUNT)
+            .toList();
+    long otherCount = others.stream().mapToLong(WriteProgress::countCandidates).sum();
+    for (WriteProgress write : others) {
+      if (otherCount + candidateCount > MAX_TOTAL_CANDIDATE_COUNT && !write.isRunning()) {
+        otherCount -= write.countCandidates();
+        write.dropCandidates();
+      }
+    }
+    return otherCount == 0 || otherCount + candidateCount <= MAX_TOTAL_CANDIDATE_COUNT;
+  }
+
+  private void expireWrites() {
+    writes.cleanUp();
+    if (writes.size() > 0) {
+      expiry.scheduleRun(IDLE_TIMEOUT.toNanos());
+    }
+  }
+}
