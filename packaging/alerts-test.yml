@@ -41,6 +41,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="FactdGroupHasNoLeader",group="shard-1"}', value: 1 }
 
+  - name: a cluster without a running node fires a critical alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="factd",instance="a"}', values: 0x20 }
+      - { series: 'up{job="factd",instance="b"}', values: 1x10 0x9 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{severity="critical"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="FactdAllNodesDown"}', value: 1 }
+
   - name: each fault fires its alert
     interval: 1m
     input_series:
@@ -70,6 +84,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - { labels: '{alertname="FactdAllNodesDown"}', value: 1 }
           - { labels: '{alertname="FactdNodeDown"}', value: 1 }
           - { labels: '{alertname="FactdNodeNotReady"}', value: 1 }
           - { labels: '{alertname="FactdNodeDegraded"}', value: 1 }

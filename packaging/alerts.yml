@@ -12,6 +12,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
 
+      # Every other rule needs the series of a running node.
+      - alert: FactdAllNodesDown
+        expr: max(up{job="factd"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node answers scrapes."
+
       - alert: FactdNodeNotReady
         expr: factd_ready == 0
         for: 5m
