@@ -8,4 +8,4 @@
 
 **Fix.** A put refuses a null `value` or `value_base64`, unless it has the other. A second tester (a model) found that the first fix missed the latter.
 
-**Test.** `HttpFramingTest.refusesANullValue`.
+**Test.** `HttpFramingTest.refusesANullOrMissingValue`.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import dev.factd.client.internal.ChannelFactory;
 import dev.factd.client.internal.ConnectionSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     whitespace is removed
  * @param maxPendingCount the limit of unfinished calls, for lookups, writes, other reads and other
  *     changes each
+ * @param receiveBufferBytes about how much each stream and each consumer reads ahead
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -31,13 +33,15 @@ public record ClientOptions(
     boolean isPinned,
     @Nullable Path caFile,
     @Nullable String token,
-    int maxPendingCount)
+    int maxPendingCount,
+    int receiveBufferBytes)
     implements ConnectionSettings {
   /** Exceeds the longest hold of a write, which is 16 s. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
   public static final Duration MAX_TIMEOUT = Duration.ofDays(1);
   private static final int DEFAULT_MAX_PENDING_COUNT = 1 << 18;
+  private static final int MIN_RECEIVE_BUFFER_BYTES = 64 << 10;
 
   public ClientOptions {
     endpoints = List.copyOf(endpoints);
@@ -58,6 +62,11 @@ public record ClientOptions(
         "timeout must be between 1 ms and 1 day, got %s",
         timeout);
     checkArgument(maxPendingCount > 0, "maxPendingCount must be positive, got %s", maxPendingCount);
+    checkArgument(
+        receiveBufferBytes >= MIN_RECEIVE_BUFFER_BYTES,
+        "receiveBufferBytes must be at least %s, got %s",
+        MIN_RECEIVE_BUFFER_BYTES,
+        receiveBufferBytes);
     if (token != null) {
       token = token.strip();
       // gRPC drops a header with other characters, and logs its value.
@@ -69,7 +78,13 @@ public record ClientOptions(
 
   public static ClientOptions of(List<String> endpoints) {
     return new ClientOptions(
-        endpoints, DEFAULT_TIMEOUT, false, null, null, DEFAULT_MAX_PENDING_COUNT);
+        endpoints,
+        DEFAULT_TIMEOUT,
+        false,
+        null,
+        null,
+        DEFAULT_MAX_PENDING_COUNT,
+        ChannelFactory.DEFAULT_WINDOW_BYTES);
   }
 
   /** Parses comma-separated endpoints. */
@@ -78,23 +93,33 @@ public record ClientOptions(
   }
 
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
   }
 
   public ClientOptions withPinned(boolean isPinned) {
-    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
   }
 
   public ClientOptions withCaFile(@Nullable Path caFile) {
-    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
   }
 
   public ClientOptions withToken(@Nullable String token) {
-    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
   }
 
   public ClientOptions withMaxPendingCount(int maxPendingCount) {
-    return new ClientOptions(endpoints, timeout, isPinned, caFile, token, maxPendingCount);
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+  }
+
+  public ClientOptions withReceiveBufferBytes(int receiveBufferBytes) {
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
   }
 
   /** Omits the token. */

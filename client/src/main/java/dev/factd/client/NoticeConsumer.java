@@ -46,9 +46,6 @@ public final class NoticeConsumer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NoticeConsumer.class);
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The window of a shard is no bound: it starts again whenever the shard returns to a stream. */
-  private static final long MAX_QUEUED_BYTES = 8 << 20;
-
   private static final long SCAN_RETRY_DELAY_MILLIS = 100;
 
   private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
@@ -57,6 +54,8 @@ public final class NoticeConsumer implements AutoCloseable {
   private static final Delivery WAKEUP = new Delivery(null, NoticeBatch.getDefaultInstance());
 
   private final Cluster cluster;
+  // The window of a shard is no bound: it starts again whenever the shard returns to a stream.
+  private final long maxQueuedBytes;
   private final Duration closeTimeout;
   private final ConsumerHello hello;
   private final NoticeHandler handler;
@@ -94,6 +93,7 @@ public final class NoticeConsumer implements AutoCloseable {
     }
     this.isAcknowledgementManual = isAcknowledgementManual;
     this.cluster = cluster;
+    this.maxQueuedBytes = cluster.getReceiveBufferBytes();
     this.closeTimeout = closeTimeout;
     this.handler = handler;
     hello =
@@ -208,7 +208,7 @@ public final class NoticeConsumer implements AutoCloseable {
   private void releaseBytes(Delivery delivery) {
     long byteCount = delivery.batch().getSerializedSize();
     long remainingBytes = queuedBytes.addAndGet(-byteCount);
-    if (remainingBytes < MAX_QUEUED_BYTES && remainingBytes + byteCount >= MAX_QUEUED_BYTES) {
+    if (remainingBytes < maxQueuedBytes && remainingBytes + byteCount >= maxQueuedBytes) {
       cluster.execute(() -> streams.getStreams().forEach(NodeStream::resumeReading));
     }
   }
@@ -298,7 +298,7 @@ public final class NoticeConsumer implements AutoCloseable {
 
     @Override
     protected boolean hasRoom() {
-      return queuedBytes.get() < MAX_QUEUED_BYTES;
+      return queuedBytes.get() < maxQueuedBytes;
     }
 
     @Override

@@ -6,25 +6,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients that leak or abandon connections do not use up a node's resources. */
 final class ConnectionLimitsTest {
   private static final int DESCRIPTOR_LIMIT = 640;
 
-  @Test
-  void idleConnectionsLeaveDescriptorsForTheLog(@TempDir Path directory) throws Exception {
+  /** Each replica keeps a file open. */
+  @ParameterizedTest
+  @CsvSource({"1, 160", "300, 1"})
+  void idleConnectionsLeaveDescriptorsForTheLog(
+      int shardCount, int minAcceptedCount, @TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1);
         Closer sockets = Closer.create()) {
-      JavaProcess node = cluster.startNode(0, "node-0");
+      JavaProcess node = cluster.startNode(0, "node-0", shardCount);
       cluster.waitUntilReady(0);
       String[] command = {"prlimit", "--pid=" + node.getPid(), "--nofile=" + DESCRIPTOR_LIMIT};
       assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
@@ -35,10 +45,10 @@ final class ConnectionLimitsTest {
         int acceptedCount = 0;
         while (sockets.register(openSocket(cluster.getClientPort(0))).getInputStream().read()
             >= 0) {
-          assertThat(++acceptedCount).isLessThanOrEqualTo(DESCRIPTOR_LIMIT / 2);
+          assertThat(++acceptedCount).isLessThanOrEqualTo((DESCRIPTOR_LIMIT - shardCount) / 2);
         }
 
-        assertThat(acceptedCount).isGreaterThan(DESCRIPTOR_LIMIT / 4);
+        assertThat(acceptedCount).isGreaterThan(minAcceptedCount);
         client.put("rate", ByteString.copyFromUtf8("1"));
         cluster.waitUntilReady(0);
       }
@@ -50,6 +60,44 @@ final class ConnectionLimitsTest {
                   return socket.getInputStream().read() >= 0;
                 }
               });
+    }
+  }
+
+  /** The streams' backlogs add up to twice the heap. */
+  @Test
+  void unreadNoticeStreamsLeaveTheBacklogInTheOutbox(@TempDir Path directory) throws Exception {
+    int streamCount = 32;
+    List<String> keys = IntStream.range(0, 800).mapToObj(index -> "quote/" + index).toList();
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        Closer sockets = Closer.create()) {
+      JavaProcess node = cluster.startNode(0, "node-0", 24, "-Xmx384m");
+      cluster.waitUntilReady(0);
+      try (FactdClient client = FactdClient.connect(cluster.createClientOptions());
+          Worker _ =
+              Worker.builder(cluster.createClientOptions())
+                  .register("large", _ -> ByteString.copyFromUtf8("x".repeat(30_000)))
+                  .start()) {
+        for (int index = 0; index < streamCount; index++) {
+          client.subscribe(
+              SubscribeRequest.newBuilder().setName("s" + index).setIncludeValues(true).build());
+        }
+        client.defineAll(
+            keys.stream()
+                .map(key -> Definition.newBuilder().setKey(key).setFunction("large").build())
+                .toList());
+        client.lookupAll(keys, LookupOptions.waitFor(Duration.ofMinutes(1)));
+
+        for (int index = 0; index < streamCount; index++) {
+          Socket socket = sockets.register(openSocket(cluster.getHttpPort(0)));
+          String request = "GET /v1/notices/s" + index + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+          socket.getOutputStream().write(request.getBytes(UTF_8));
+          assertThat(socket.getInputStream().readNBytes(2 << 20)).hasSize(2 << 20);
+        }
+
+        client.put("rate", ByteString.EMPTY);
+        assertThat(cluster.readLog(0)).doesNotContain("OutOf");
+        assertThat(node.isAlive()).isTrue();
+      }
     }
   }
 

@@ -299,6 +299,21 @@ final class SecureClusterTest {
   }
 
   @Test
+  void keepsItsAuthorityWhileTheFileDoesNotCoverItsCertificate() throws Exception {
+    cluster.generateCredentials("unrelated", "--nodes", "8=127.0.0.1:1:2");
+    Path file = cluster.getCredential("node-0/ca.pem");
+    String authority = Files.readString(file);
+
+    Files.writeString(file, Files.readString(cluster.getCredential("../unrelated/ca.pem")));
+    try {
+      TestCluster.createWait()
+          .until(() -> cluster.readLog(0).matches("(?s).*ca\\.pem: [^\n]*trust anchors.*"));
+    } finally {
+      Files.writeString(file, authority);
+    }
+  }
+
+  @Test
   void renewsACertificateWithoutARestart() throws Exception {
     X509Certificate previous = fetchCertificate(cluster.getClientPort(1));
     cluster.generateCredentials("credentials", "--nodes", cluster.formatNodes());

@@ -100,11 +100,18 @@ public final class TestCluster implements AutoCloseable {
   }
 
   JavaProcess startNode(int nodeId, String dataDirectoryName) throws IOException {
+    return startNode(nodeId, dataDirectoryName, 3);
+  }
+
+  JavaProcess startNode(int nodeId, String dataDirectoryName, int shardCount, String... jvmOptions)
+      throws IOException {
     JavaProcess.Builder builder =
         JavaProcess.builder(
                 TestCluster.class.getName(),
                 directory.resolve("process-" + processes.size() + ".log"))
-            .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes(), "--shards", "3")
+            .addJvmOptions(List.of(jvmOptions))
+            .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes())
+            .addArguments("--shards", "" + shardCount)
             .addArguments("--data-directory", directory.resolve(dataDirectoryName).toString())
             .addArguments("--http-port", "" + getHttpPort(nodeId))
             .addArguments("--http-allowed-hosts", "allowed.test");

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -65,8 +64,7 @@ public final class ErrorReporter
               ImmutableMap.of("error", message, "exit_status", failure.getExitStatus())));
     } else {
       // A server's message may quote a user's text.
-      error.println(
-          "factd: " + message.lines().map(Text::escapeControls).collect(Collectors.joining("\n")));
+      error.println("factd: " + Text.escapeLines(message));
     }
   }
 

@@ -28,7 +28,7 @@ public abstract class OutputCommand implements Callable<Integer> {
   /** Prints results that are already formatted. Fails if standard output is closed. */
   protected final void printText(String text) {
     PrintWriter output = spec.commandLine().getOut();
-    output.println(text);
+    output.println(Text.escapeLines(text));
     if (output.checkError()) {
       throw new CommandException(ExitStatus.FAILURE, "Cannot write to standard output");
     }
@@ -36,6 +36,6 @@ public abstract class OutputCommand implements Callable<Integer> {
 
   /** Prints a message that is not a result to standard error. */
   protected final void printDiagnostic(String text) {
-    spec.commandLine().getErr().println(text);
+    spec.commandLine().getErr().println(Text.escapeLines(text));
   }
 }

@@ -1,5 +1,8 @@
 package dev.factd.cli.common;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.factd.server.http.ProtoJson;
 import java.util.Arrays;
@@ -24,6 +27,14 @@ public final class Text {
   /** Returns the text itself, or a JSON string if the text has a control character. */
   public static String escapeControls(String text) {
     return CONTROL.matcher(text).find() ? ProtoJson.format(text) : text;
+  }
+
+  /** Like {@link #escapeControls} for each line. */
+  static String escapeLines(String text) {
+    return Splitter.onPattern("\r?\n")
+        .splitToStream(text)
+        .map(Text::escapeControls)
+        .collect(joining("\n"));
   }
 
   public static String formatCount(long count) {

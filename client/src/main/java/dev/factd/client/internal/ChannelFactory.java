@@ -28,13 +28,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
 public final class ChannelFactory {
-  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  public static final int DEFAULT_WINDOW_BYTES = 8 << 20;
 
   private final EventLoop loop;
   private final @Nullable Path caFile;
+  private final int windowBytes;
   private final Metadata headers = new Metadata();
 
   public ChannelFactory(@Nullable Path caFile, @Nullable String token, EventLoop loop) {
+    this(caFile, token, loop, DEFAULT_WINDOW_BYTES);
+  }
+
+  /** {@code windowBytes} is the flow control window of each stream. */
+  ChannelFactory(@Nullable Path caFile, @Nullable String token, EventLoop loop, int windowBytes) {
+    this.windowBytes = windowBytes;
     checkArgument(
         token == null || caFile != null,
         "a token needs a CA file: without TLS, it would be sent unencrypted");
@@ -89,7 +96,7 @@ public final class ChannelFactory {
         // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.
         .executor(loop)
         // A fixed window spares the pings with which gRPC would estimate the bandwidth.
-        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .flowControlWindow(windowBytes)
         .disableRetry()
         .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));

@@ -103,7 +103,9 @@ public final class Cluster {
             1, new DefaultThreadFactory("factd-io", true), NioIoHandler.newFactory());
     loop = loopGroup.next();
     try {
-      channelFactory = new ChannelFactory(settings.caFile(), settings.token(), loop);
+      channelFactory =
+          new ChannelFactory(
+              settings.caFile(), settings.token(), loop, settings.receiveBufferBytes());
       // Rejects an invalid certificate or host name on the caller's thread.
       settings.endpoints().forEach(address -> channelFactory.createChannel(address).shutdownNow());
     } catch (RuntimeException e) {
@@ -121,6 +123,10 @@ public final class Cluster {
           cluster.schedule(cluster::tick, TICK_INTERVAL.toNanos());
         });
     return cluster;
+  }
+
+  public int getReceiveBufferBytes() {
+    return settings.receiveBufferBytes();
   }
 
   /** Queues a task for the I/O thread. Returns false if that thread has ended. */

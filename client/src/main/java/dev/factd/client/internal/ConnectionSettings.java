@@ -13,4 +13,6 @@ public interface ConnectionSettings {
   @Nullable Path caFile();
 
   @Nullable String token();
+
+  int receiveBufferBytes();
 }

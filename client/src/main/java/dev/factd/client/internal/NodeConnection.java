@@ -63,6 +63,10 @@ public final class NodeConnection {
     health = new NodeHealth(System.nanoTime(), this::sendHealthProbe, cluster::notifyChange);
   }
 
+  int getReceiveBufferBytes() {
+    return cluster.getReceiveBufferBytes();
+  }
+
   public int getId() {
     return id;
   }

@@ -19,6 +19,9 @@ public abstract class NodeStream<Q, R extends Message> {
   /** While gRPC still holds unsent requests, the stream's timeout is this many times as long. */
   private static final int UPLOAD_TIMEOUT_FACTOR = 4;
 
+  /** A stream reads one response ahead for this much of its receive buffer. */
+  private static final int BUFFER_BYTES_PER_RESPONSE = 512 << 10;
+
   private final NodeConnection node;
   private final Q probe;
   private final String address;
@@ -65,7 +68,7 @@ public abstract class NodeStream<Q, R extends Message> {
           }
         },
         new Metadata());
-    call.request(16);
+    call.request(Math.max(1, node.getReceiveBufferBytes() / BUFFER_BYTES_PER_RESPONSE));
   }
 
   protected abstract void onResponse(R response);

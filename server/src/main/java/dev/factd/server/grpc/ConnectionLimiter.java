@@ -1,12 +1,15 @@
 package dev.factd.server.grpc;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +20,24 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
 
-  private final UnixOperatingSystemMXBean system =
+  private static final UnixOperatingSystemMXBean SYSTEM =
       (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+  private static final AtomicInteger TOTAL_CONNECTION_COUNT = new AtomicInteger();
+
+  // Counting the open descriptors takes time in proportion to their number.
+  private static final Supplier<Long> OTHER_DESCRIPTOR_COUNT =
+      Suppliers.memoizeWithExpiration(
+          () -> Math.max(0, SYSTEM.getOpenFileDescriptorCount() - TOTAL_CONNECTION_COUNT.get()),
+          Duration.ofSeconds(1));
+
   private final RateLimiter logLimiter = RateLimiter.create(0.1);
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int descriptorDivisor;
 
-  /** The channel gets one in {@code descriptorDivisor} of the process's descriptors. */
+  /**
+   * The channel gets one in {@code descriptorDivisor} of the descriptors that files and peers
+   * leave.
+   */
   public ConnectionLimiter(int descriptorDivisor) {
     this.descriptorDivisor = descriptorDivisor;
   }
@@ -31,10 +45,10 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
-    long descriptorLimit = system.getMaxFileDescriptorCount();
+    long descriptorLimit = SYSTEM.getMaxFileDescriptorCount() - OTHER_DESCRIPTOR_COUNT.get();
     if (connectionCount.get() < descriptorLimit / descriptorDivisor) {
-      connectionCount.incrementAndGet();
-      connection.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+      addConnections(1);
+      connection.closeFuture().addListener(_ -> addConnections(-1));
       context.fireChannelRead(connection);
       return;
     }
@@ -42,10 +56,15 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     connection.unsafe().closeForcibly();
     if (logLimiter.tryAcquire()) {
       LOG.warn(
-          "Refused a connection to {}: it has {}, which is its share of {} file descriptors",
+          "Refused a connection to {}: it has {}, which is its share of {} available file descriptors",
           context.channel().localAddress(),
           connectionCount.get(),
           descriptorLimit);
     }
+  }
+
+  private void addConnections(int count) {
+    connectionCount.addAndGet(count);
+    TOTAL_CONNECTION_COUNT.addAndGet(count);
   }
 }

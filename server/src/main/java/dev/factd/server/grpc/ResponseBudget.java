@@ -20,17 +20,27 @@ public final class ResponseBudget {
 
     private Reservation() {}
 
-    /** Throws OVERLOADED past half of {@link #MAX_BYTES}. */
+    /**
+     * Throws OVERLOADED past half of {@link #MAX_BYTES}, or INVALID_ARGUMENT if this response alone
+     * exceeds that, since no retry could succeed.
+     */
     public synchronized void addBytes(long addedBytes) {
       if (isReleased) {
         return;
       }
       byteCount += addedBytes;
       if (usedBytes.addAndGet(addedBytes) > MAX_BYTES / 2 && byteCount > MAX_EXEMPT_BYTES) {
+        boolean isTooLarge = byteCount > MAX_BYTES / 2;
         release();
-        throw new RequestException(
-            ErrorCode.ERROR_CODE_OVERLOADED,
-            "unread responses exceed " + MAX_BYTES / 2 + " bytes on the node");
+        throw isTooLarge
+            ? new RequestException(
+                ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                "the response exceeds the node's limit of "
+                    + MAX_BYTES / 2
+                    + " bytes; request fewer keys")
+            : new RequestException(
+                ErrorCode.ERROR_CODE_OVERLOADED,
+                "unread responses exceed " + MAX_BYTES / 2 + " bytes on the node");
       }
     }
 

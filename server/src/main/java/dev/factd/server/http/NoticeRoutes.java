@@ -28,6 +28,9 @@ final class NoticeRoutes {
   /** A stream has two platform threads and a connection to every node. */
   private static final int MAX_STREAM_COUNT = 64;
 
+  /** A backlog stays in the outboxes, so that streams whose clients stop reading hold little. */
+  private static final int RECEIVE_BUFFER_BYTES = 256 << 10;
+
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
   /**
@@ -140,7 +143,8 @@ final class NoticeRoutes {
   }
 
   private ClientOptions createClientOptions(HttpCall call) {
-    ClientOptions options = ClientOptions.of(config.clientAddress());
+    ClientOptions options =
+        ClientOptions.of(config.clientAddress()).withReceiveBufferBytes(RECEIVE_BUFFER_BYTES);
     NodeCredentials credentials = config.credentials();
     if (credentials == null) {
       return options;

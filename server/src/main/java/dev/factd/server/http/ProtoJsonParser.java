@@ -83,13 +83,6 @@ final class ProtoJsonParser {
       String fieldPath = path + "." + property.getKey();
       JsonNode value = property.getValue();
       if (value.isNull()) {
-        // An empty value would replace the stored one.
-        if (builder instanceof Put.Builder
-            && field.getNumber() == Put.VALUE_FIELD_NUMBER
-            && !object.hasNonNull("value")
-            && !object.hasNonNull("value" + ProtoJson.BASE64_SUFFIX)) {
-          throw createInvalidArgument(fieldPath + " is null; an empty value is \"\"");
-        }
         continue;
       }
       if (!assignedTargets.add(
@@ -106,6 +99,12 @@ final class ProtoJsonParser {
       } else {
         throw createInvalidArgument(fieldPath + " must be an array");
       }
+    }
+    // An empty value would replace the stored one.
+    if (builder instanceof Put.Builder
+        && !assignedTargets.contains(
+            Put.getDescriptor().findFieldByNumber(Put.VALUE_FIELD_NUMBER))) {
+      throw createInvalidArgument(path + ".value is null or missing; an empty value is \"\"");
     }
   }
 

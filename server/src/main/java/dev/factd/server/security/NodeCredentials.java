@@ -22,6 +22,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertPathValidator;
+import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
@@ -69,6 +70,7 @@ public final class NodeCredentials {
   private final Map<String, String> loadedTexts = new HashMap<>();
   private final Map<String, String> loggedErrors = new HashMap<>();
   private List<X509Certificate> authorities = List.of();
+  private List<X509Certificate> chainInUse = List.of();
   private @Nullable Path caFileCopy;
   private volatile Instant expiry = Instant.EPOCH;
 
@@ -187,14 +189,41 @@ public final class NodeCredentials {
   private synchronized void loadAuthorities(String text)
       throws IOException, GeneralSecurityException {
     List<X509Certificate> certificates = Pem.parseCertificates(text);
+    if (!chainInUse.isEmpty()) {
+      try {
+        validateChain(chainInUse, certificates);
+      } catch (CertPathValidatorException _) {
+        // Both files may have been replaced together.
+        parseIdentity(Files.readString(directory.resolve(IDENTITY_FILE)), certificates);
+      }
+    }
     copyAuthorities(certificates);
     authorities = certificates;
     trustManager.updateTrustCredentials(authorities.toArray(X509Certificate[]::new));
   }
 
+  private record Identity(List<X509Certificate> chain, PrivateKey key) {}
+
   private void loadIdentity(String text) throws IOException, GeneralSecurityException {
+    Identity identity = parseIdentity(text, authorities);
+    chainInUse = identity.chain();
+    keyManager.updateIdentityCredentials(
+        chainInUse.toArray(X509Certificate[]::new), identity.key());
+    expiry = chainInUse.getFirst().getNotAfter().toInstant();
+  }
+
+  private Identity parseIdentity(String text, List<X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
     List<X509Certificate> chain = Pem.parseCertificates(text);
     PeerTls.verifySubject(chain.getFirst(), nodeId);
+    validateChain(chain, authorities);
+    PrivateKey key = Pem.parsePrivateKey(text);
+    checkKeyPair(key, chain.getFirst().getPublicKey());
+    return new Identity(chain, key);
+  }
+
+  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
     PKIXParameters parameters =
         new PKIXParameters(
             authorities.stream()
@@ -203,10 +232,6 @@ public final class NodeCredentials {
     parameters.setRevocationEnabled(false);
     CertPathValidator.getInstance("PKIX")
         .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
-    PrivateKey key = Pem.parsePrivateKey(text);
-    checkKeyPair(key, chain.getFirst().getPublicKey());
-    keyManager.updateIdentityCredentials(chain.toArray(X509Certificate[]::new), key);
-    expiry = chain.getFirst().getNotAfter().toInstant();
   }
 
   private static void checkKeyPair(PrivateKey privateKey, PublicKey publicKey)

@@ -125,9 +125,9 @@ final class HttpFramingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"value", "value_base64"})
-  void refusesANullValue(String field) throws IOException {
-    String body = "{\"changes\": [{\"put\": {\"key\": \"rate\", \"" + field + "\": null}}]}";
+  @ValueSource(strings = {", \"value\": null", ", \"value_base64\": null", ""})
+  void refusesANullOrMissingValue(String field) throws IOException {
+    String body = "{\"changes\": [{\"put\": {\"key\": \"rate\"" + field + "}}]}";
     assertThat(
             sendRequest(
                 "POST /v1/write HTTP/1.1|Host: 127.0.0.1|Content-Type: application/json|Content-Length: "
@@ -135,7 +135,7 @@ final class HttpFramingTest {
                     + "||"
                     + body))
         .startsWith("HTTP/1.1 400")
-        .contains(field + " is null");
+        .contains("value is null or missing");
     assertThat(writtenValues).isEmpty();
   }
 

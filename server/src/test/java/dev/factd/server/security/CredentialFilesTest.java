@@ -153,6 +153,23 @@ final class CredentialFilesTest {
   }
 
   @Test
+  void aNodeLoadsAnAuthorityThatArrivesWithItsCertificate(@TempDir Path scratchDirectory)
+      throws Exception {
+    Path nodeDirectory = directory.resolve("node-0");
+    NodeCredentials credentials = new NodeCredentials(nodeDirectory, 0);
+    credentials.startCopyingCaFile(scratchDirectory);
+    directory = directory.resolveSibling("replacement");
+    assertThat(runCommand("0=node-0.example:1:2")).isZero();
+
+    Files.writeString(nodeDirectory.resolve("ca.pem"), readFile("ca.pem"));
+    Files.writeString(nodeDirectory.resolve("node.pem"), readFile("node-0/node.pem"));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(credentials.getCaFile()).hasContent(readFile("ca.pem")));
+  }
+
+  @Test
   void aDamagedFileLoadsOrFailsWithoutQuotingIt() throws IOException {
     Random random = new Random(1);
     String identity = readFile("node-0/node.pem");

@@ -92,6 +92,9 @@ class CommandsTest {
   void neverPrintsControlCharactersOrBinaryValuesAsText() throws IOException {
     runOk("put c/escape \u001b[2J");
     assertThat(runOk("get c/escape").output()).endsWith("\"\\u001B[2J\"\n");
+    assertThat(runOk("subscription create \u001b[2J --prefix none").output())
+        .doesNotContain("\u001b");
+    runOk("subscription delete \u001b[2J");
     runOk("put c/escape \u009b2J");
     assertThat(runOk("get c/escape").output()).endsWith("\"\\u009B2J\"\n");
     runOk("put c/binary --value-file " + Files.write(directory.resolve("value"), new byte[] {-1}));
