@@ -9,9 +9,10 @@
 | Another process takes a port between its probe and the node's start. | `startAndWait` moves a new cluster to other ports (`PortConflictTest`). Probes no longer listen, since a spawned process briefly holds a copy of each socket. |
 | `ChurnTest` required progress in each 10 s. | A period is extended by the stalls that `HostStallMonitor` measures. Counting rounds of lookups was rejected: a slower product would have extended its own limit. |
 | A storm of `BenchCommandTest` could be sent late in its fault. | The bound counts from the time at which it was due. |
-| A handover has 5 s, and a gray fault must start before its storm. | `HostStalls.repeatAfterStall` repeats the step only after measured stalls of 2.5 s and 2 s. |
+| A handover has 5 s, a gray fault must start before its storm, and a slow refusal must precede a timeout. | `HostStalls.repeatAfterStall` repeats the step only after measured stalls of 2.5 s, 2 s and 5 s. |
 | Two tests called `System.gc()` once. | They wait with Guava's `GcFinalization`. |
 | An expected failure accepted any exception, also one of its set-up. | It accepts only `OpenBugException`. |
+| `DemoTest` once saw the answer ACCEPTED. The zombie had lost its first lease early, and printed the release of a second, queued one. | It prints only the outcome of its commit. An extra pause of the zombie reproduced the failure without this change, and not with it. |
 | A script's cleanup signalled the ids of jobs that had ended. | It signals running jobs only. |
 | `NodeFaultTest` took any timeout as a refusal. | It sends single requests without an SDK, asserts the node's message, and repeats them as a control after the fault. |
 
@@ -25,5 +26,4 @@
 
 - A run of `factd verify` or `factd bench` must still check every operation. The checker gives up only after 20,000 explanations of one answer
   have failed, and a wrong answer would look the same.
-- `WriteTest.slowRefusalIsNotRetriedIntoAnUnknownOutcome` fails after a stall of 10 s, up from 4 s.
 - A node that restarts needs its old ports. The blocks are below Linux's default range of ephemeral ports.

@@ -1,7 +1,9 @@
 package dev.factd.client;
 
+import static dev.factd.testsupport.HostStalls.repeatAfterStall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.protocol.ErrorCode;
@@ -175,12 +177,18 @@ class WriteTest extends ClientTestBase {
   void slowRefusalIsNotRetriedIntoAnUnknownOutcome() throws Exception {
     FactdClient client = connectPinnedClient();
     client.getTopology();
-    var future = client.withTimeout(Duration.ofSeconds(15)).async().put("key", VALUE);
-    var attempt = cluster.writes.takeExchange();
-    // A refusal after a third of the timeout is the earliest that makes a retry futile.
-    Thread.sleep(5000);
-    respond(attempt, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
-    assertThatThrownBy(future::join).hasCauseInstanceOf(RetryableException.class);
+    // The client reads the refusal 10 s before its timeout, unless the host stalls.
+    repeatAfterStall(
+        Duration.ofSeconds(5),
+        () -> {
+          var future = client.withTimeout(Duration.ofSeconds(15)).async().put("key", VALUE);
+          var attempt = cluster.writes.takeExchange();
+          // A refusal after a third of the timeout is the earliest that makes a retry futile.
+          Thread.sleep(5000);
+          respond(attempt, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
+          return catchThrowable(future::join);
+        },
+        error -> assertThat(error).hasCauseInstanceOf(RetryableException.class));
   }
 
   @Test
