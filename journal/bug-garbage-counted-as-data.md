@@ -7,7 +7,8 @@
 **Fix.** `LiveHeapEstimate` confirms only the lowest figure of 20 s, and a high one causes a full collection after 5 s instead of 15. The rest is reported as unconfirmed. It delays a step that adds to the
 heap, which is safe if it is live, but fails none.
 
-**Left.** In the one run after the fix, on an overloaded machine, no fact failed, but 3 of 52 new keys were still refused. Release 0.4.0 refused 5 of 7. The cause of the rest is not known.
+**The rest.** After that fix, 3 of 52 new keys were still refused in one run. The probable cause was not garbage: prefetched leases kept up to 16 MiB of inputs by their size on the wire, which is about
+five times as much on the heap. With [a limit in heap bytes](bug-results-in-flight.md), 0 of 98 were refused in one run on a loaded machine.
 
 **Cost.** Live growth of the heap outside the tables becomes a shortage up to 20 s later. A node above 70% of a limit collects more often.
 

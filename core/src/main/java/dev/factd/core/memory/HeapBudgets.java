@@ -5,13 +5,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Divides a part of the heap among the kinds of a node's repair work in progress. That work can
- * wait or be repeated, and it grows faster than a collection would show. Thread-safe.
+ * Divides a part of the heap among the kinds of a node's work in progress. That work can wait or be
+ * repeated, and it grows faster than a collection would show. Thread-safe.
  */
 public final class HeapBudgets {
   /** A queued task takes about a quarter of this, and a failed one about two thirds. */
   public static final int HEAP_BYTES_PER_TASK = 1024;
 
+  // A write also has copies in messages to the root leader, in its queue, and in the log.
+  private static final int REQUEST_DIVISOR = 8;
+  private static final long MIN_REQUEST_BYTES = 32 << 20;
+  private static final long MAX_REQUEST_BYTES = 256 << 20;
   private static final int HINT_DIVISOR = 16;
   private static final int LEASE_DIVISOR = 8;
   private static final int RESULT_DIVISOR = 32;
@@ -28,6 +32,11 @@ public final class HeapBudgets {
   void update(long smallestHeapBytes, int localReplicaCount) {
     heapBytes = smallestHeapBytes;
     replicaCount = Math.max(1, localReplicaCount);
+  }
+
+  /** Returns the bytes that a node's unfinished requests may have. */
+  public long getMaxRequestBytes() {
+    return Math.clamp(heapBytes / REQUEST_DIVISOR, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
   }
 
   /** Returns the bytes that one shard's leader may use for the predicted inputs of its repairs. */

@@ -73,12 +73,15 @@ public final class Node implements NodeApi {
   private final InspectionCalls inspections;
   private final FunctionVersionGuard versionGuard;
   private final StatusReader statusReader;
-  private final Admission admission = new Admission("request bytes", 256 << 20);
+  private final Admission admission;
 
   public Node(NodeConfig config, Environment environment) {
     SplittableRandom random = new SplittableRandom(environment.getRandomSeed());
     long clientId = random.nextLong() | 1;
     this.member = new Member(config, environment, random);
+    this.admission =
+        new Admission(
+            "request bytes", member.getMemoryAdmission().getBudgets()::getMaxRequestBytes);
     this.calls = new ClusterCalls(member);
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());

@@ -10,8 +10,10 @@ import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Put;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Stale facts, leases and results take a bounded part of a leader's heap. */
+/** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
   private static final int MAX_TASK_COUNT = 256;
   private static final int VALUE_BYTES = 100_000;
@@ -97,6 +99,25 @@ class HeapBudgetTest {
         assertThat(context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))))
             .isEqualTo(Outcome.OUTCOME_ACCEPTED);
       }
+    }
+  }
+
+  @Test
+  void unfinishedWritesTakeAnEighthOfTheHeap() {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, 320 << 20);
+      Put.Builder put = Put.newBuilder().setValue(ByteString.copyFromUtf8("1".repeat(1 << 20)));
+
+      // The oracle's values are numbers, so these writes bypass it.
+      List<CompletableFuture<WriteResponse>> responses =
+          IntStream.range(0, 50)
+              .mapToObj(index -> Change.newBuilder().setPut(put.setKey("row/" + index)).build())
+              .map(context::createWrite)
+              .map(context.cluster.getNode(1).getApi()::write)
+              .toList();
+
+      context.waitUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+      assertThat(responses).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(11);
     }
   }
 
