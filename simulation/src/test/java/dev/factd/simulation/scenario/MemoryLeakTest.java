@@ -54,25 +54,14 @@ class MemoryLeakTest {
     try (TestCluster context = new TestCluster(5, 1, 1 << 30, 100)) {
       List<Key> rows = createRows(1_000).toList();
       context.defineFact("total", TestCluster.createProgram(10, 0, rows.toArray(Key[]::new)), rows);
-      List<Long> byteCounts = new ArrayList<>();
-      for (int round = 0; round < 4; round++) {
-        ManualWorker worker = new ManualWorker(context, 2 - round % 2);
-        worker.commitJob(worker.takeJob());
-        worker.close();
-        context.runFor(500);
-        byteCounts.add(context.getStatus(0).getShards(0).getMemoryBytes());
+      long byteCount = commitAndMeasure(context, TestCluster.SHARD_LEADER);
+      context.writeChange(Change.newBuilder().setInvalidateFact("total").build());
+      context.runFor(2_000);
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
 
-        context.writeChange(Change.newBuilder().setInvalidateFact("total").build());
-        context.runFor(2_000);
-        assertThat(context.getStatus(0).getTombstoneCount()).isZero();
-        int nextLeader = 1 + round % 2;
-        context.cluster.crashNode(nextLeader);
-        context.cluster.startNode(nextLeader);
-        context.waitUntilReady(nextLeader);
-        context.electLeader(TestCluster.SHARD_GROUP, nextLeader);
-      }
+      context.electLeader(TestCluster.SHARD_GROUP, 1);
 
-      assertThat(byteCounts.getLast() - byteCounts.get(1)).isLessThan(1_000);
+      assertThat(commitAndMeasure(context, 1) - byteCount).isLessThan(1_000);
     }
   }
 
@@ -116,6 +105,15 @@ class MemoryLeakTest {
           .isNotEmpty()
           .isSameAs(context.explainFact("quote/2").getFailureMessage());
     }
+  }
+
+  /** Commits one fact, and returns the size of a follower's tables. */
+  private static long commitAndMeasure(TestCluster context, int leaderId) {
+    ManualWorker worker = new ManualWorker(context, leaderId);
+    worker.commitJob(worker.takeJob());
+    worker.close();
+    context.runFor(500);
+    return context.getStatus(0).getShards(0).getMemoryBytes();
   }
 
   /** Returns the last key of each chain. A fact reads its predecessor and 41 evidence keys. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,32 @@ class StarvationTest {
 
       assertThat(result.holdMillis.getMax()).isLessThan(8_100);
       assertThat(result.longestGapMillis).isLessThan(70_000);
+    }
+  }
+
+  /** Each fact reads up to 60 of 200 rates and up to 6 earlier facts. All need under 16 s. */
+  @SeededTest
+  void everyFactOfARandomGraphCommitsWhileItsRatesChangeInTurn(long seed) {
+    try (TestCluster context = new TestCluster(seed, 3)) {
+      Random random = new Random(seed);
+      List<String> rates = createKeys("rate/", 200);
+      List<String> keys = createKeys("fact/", 40);
+      for (int index = 0; index < keys.size(); index++) {
+        List<Key> inputs = new ArrayList<>();
+        random
+            .ints(random.nextInt(4) == 0 ? 60 : 1, 0, rates.size())
+            .forEach(rate -> inputs.add(Key.ofEvidence(rates.get(rate))));
+        random
+            .ints(index == 0 ? 0 : random.nextInt(7), 0, Math.max(1, index))
+            .forEach(input -> inputs.add(Key.ofFact(keys.get(input))));
+        defineFact(context, keys.get(index), random.nextInt(300), inputs.toArray(Key[]::new));
+      }
+      startRepairs(context, keys);
+
+      ChurnResult result =
+          runChurn(context, 30, keys, index -> List.of(rates.get(index % rates.size())));
+
+      assertThat(result.longestGapMillis).isLessThan(10_000);
     }
   }
 
