@@ -15,6 +15,8 @@
  *   FORCE        node 0 has been forced to be the only voter; the dropped nodes 1 and 2 start again
  *   FOUNDING     the group is new; a node that has run since then opens it without a query
  *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
+ *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
+ *   WIPE_REMOVED a removed voter may restart on an empty disk, beside another damaged disk
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -164,6 +166,11 @@ inline damage_disk() {
         knows_epoch = knows_epoch & ~BIT(node)
      :: else
      fi
+#ifdef WIPE_REMOVED
+  :: !HAS(ALL_VOTERS(committed_entry), node) ->
+     last_entry[node] = 0;
+     term[node] = 0
+#endif
   :: true
   fi
 }
@@ -209,6 +216,12 @@ inline query_positions() {
 #if defined(DEMOTED) && !defined(NO_DEMOTED_VOTER_WAIT)
      /* The wait only removes behaviours, so the other scenarios pass with it if they do without. */
      && (HAS(knows_epoch, node) || (responders & ALL_VOTERS(best) & ~querying) != 0 ||
+#ifdef NO_WAIT_BESIDE_LEARNER
+         COUNT(responders) == NODE_COUNT - 1 ||
+#endif
+#ifdef NO_WAIT_FOR_NEW_DIRECTORY
+         (FOUNDERS & ~responders & ~without_layout) == 0 ||
+#endif
          (FOUNDERS & ~responders) == 0)
 #endif
 #ifndef NO_EMPTY_MAJORITY_WAIT
@@ -237,7 +250,11 @@ inline query_positions() {
 inline force_members() {
   restart_nodes(ALL_NODES);
   querying = querying & ~BIT(0);
+#ifdef LEARNER
+  dropped = ALL_NODES & ~BIT(0);
+#else
   dropped = FOUNDERS & ~BIT(0);
+#endif
   knows_epoch = ALL_NODES & ~dropped;
   leaders = BIT(0);
   term[0] = MAX_ENTRY + 2;
