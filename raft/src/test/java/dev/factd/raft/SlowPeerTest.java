@@ -3,9 +3,14 @@ package dev.factd.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.Message;
 import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
+import dev.factd.raft.rpc.Frame;
+import dev.factd.raft.rpc.Peers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +81,54 @@ class SlowPeerTest {
 
       cluster.commitValues(1, 10);
       assertThat(cluster.committedValues).hasSize(1);
+    }
+  }
+
+  /**
+   * A voter whose own syncs took longer than its timeout asks for pre-votes just after its vote.
+   */
+  @Test
+  void newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced() throws Exception {
+    long callId = -1;
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.frameInterceptor =
+          frame -> {
+            if (frame.frame().callId() == callId) {
+              response.complete(frame.getMessage());
+            } else {
+              frame.deliver();
+            }
+          };
+      RequestVoteRequest preVote =
+          RequestVoteRequest.newBuilder()
+              .setGroupId("group-" + cluster.groupId)
+              .setServerId(Peers.toPeerId(1).toString())
+              .setPeerId(Peers.toPeerId(0).toString())
+              .setTerm(Long.MAX_VALUE)
+              .setLastLogTerm(0)
+              .setLastLogIndex(0)
+              .setPreVote(true)
+              .build();
+      byte[] payload = new Frame(cluster.groupId, callId, false, preVote).encode();
+      RaftSettings fastDiskSettings = cluster.settings;
+      cluster.settings =
+          cluster.settings.withDiskFull(
+              () -> {
+                if (Thread.currentThread().getName().contains("LogManager") && !response.isDone()) {
+                  cluster.getNode(0).node().consensus.dispatchMessage(1, payload);
+                  response.completeOnTimeout(preVote, 30, TimeUnit.SECONDS).join();
+                }
+                return false;
+              });
+      cluster.startNodes(0);
+      cluster.settings = fastDiskSettings;
+      cluster.startNodes(1);
+
+      assertThat(response.get(60, TimeUnit.SECONDS))
+          .isInstanceOfSatisfying(
+              RequestVoteResponse.class, vote -> assertThat(vote.getGranted()).isFalse());
+      cluster.commitValues(1, 10);
     }
   }
 

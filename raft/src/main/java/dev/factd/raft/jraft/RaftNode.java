@@ -295,27 +295,32 @@ public final class RaftNode extends NodeImpl {
   }
 
   /**
-   * SOFAJRaft refuses every candidate outside this node's configuration. One with a newer log may
-   * have joined in an entry that this node lacks, and may be the only voter that can be elected.
+   * SOFAJRaft would first wait for the log's sync. A new leader with a slow disk would then miss
+   * the responses to its heartbeats, and step down. It also refuses every candidate outside this
+   * node's configuration. One with a newer log may have joined in an entry that this node lacks,
+   * and may be the only voter that can be elected.
    */
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    Message response =
-        super.handlePreVoteRequest(VoteRequests.ignoreEntriesAfterRemoval(request, this));
-    if (!(response instanceof RequestVoteResponse vote) || vote.getGranted()) {
-      return response;
+    readLock.lock();
+    try {
+      boolean hasRecentContact =
+          Utils.monotonicMs() - (long) LEADER_TIME.getVolatile(this)
+              < getOptions().getElectionTimeoutMs();
+      int logOrder =
+          VoteRequests.getLastEntry(VoteRequests.ignoreEntriesAfterRemoval(request, this))
+              .compareTo(getLogManager().getLastLogId(false));
+      boolean isEligible =
+          readConfiguration().contains(PeerId.parsePeer(request.getServerId()))
+              ? logOrder >= 0 && (getLeaderId() == null || !hasRecentContact)
+              : logOrder > 0 && !hasRecentContact;
+      return RequestVoteResponse.newBuilder()
+          .setTerm(readTerm())
+          .setGranted(isEligible && !isLeader(false) && request.getTerm() >= readTerm())
+          .build();
+    } finally {
+      readLock.unlock();
     }
-    ReplicaState state = readState();
-    long silenceMillis = Utils.monotonicMs() - (long) LEADER_TIME.getVolatile(this);
-    LogPosition candidateLastEntry =
-        new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-    return vote.toBuilder()
-        .setGranted(
-            !isLeader(false)
-                && silenceMillis >= getOptions().getElectionTimeoutMs()
-                && request.getTerm() >= state.term()
-                && !state.lastEntry().isAtLeast(candidateLastEntry))
-        .build();
   }
 
   /** Makes a follower that is a voter ask for pre-votes. */

@@ -19,7 +19,7 @@ final class VoteRequests {
    */
   static RequestVoteRequest ignoreEntriesAfterRemoval(RequestVoteRequest request, RaftNode node) {
     LogId jointEntry = findLastEntryAsVoter(node);
-    LogId candidateEntry = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    LogId candidateEntry = getLastEntry(request);
     LogId lastEntry = node.getLogManager().getLastLogId(false);
     if (jointEntry == null
         || candidateEntry.compareTo(jointEntry) < 0
@@ -30,6 +30,10 @@ final class VoteRequests {
         .setLastLogIndex(lastEntry.getIndex())
         .setLastLogTerm(lastEntry.getTerm())
         .build();
+  }
+
+  static LogId getLastEntry(RequestVoteRequest request) {
+    return new LogId(request.getLastLogIndex(), request.getLastLogTerm());
   }
 
   /** Returns null if {@code node} is a voter, or has applied its removal, or never was one. */
