@@ -4,6 +4,7 @@ import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
@@ -146,10 +147,16 @@ class ReplicationTest {
       cluster.moveLeadership(0);
       cluster.waitForConvergence();
       long oldTerm = cluster.getLeaderTerm(0);
-      cluster.getNode(0).node().transport.injectFaults(Set.of(2), 0);
-      cluster.getNode(2).node().transport.injectFaults(Set.of(0, 1), 0);
-      cluster.getNode(0).group().transferLeadership(List.of(2));
-      await().until(() -> !cluster.getState(0).isLeader);
+      FrameHolder frames = new FrameHolder();
+      frames.holdFrames(frame -> frame.getMessage() instanceof TimeoutNowRequest);
+      cluster.frameInterceptor = frames;
+      // A transfer starts only once the leader knows that its target has caught up.
+      await()
+          .until(
+              () -> {
+                cluster.getNode(0).group().transferLeadership(List.of(2));
+                return !cluster.getState(0).isLeader || cluster.getLeaderTerm(0) > oldTerm;
+              });
       await()
           .until(
               () -> {
@@ -158,7 +165,6 @@ class ReplicationTest {
               });
       assertThat(cluster.getLeaderTerm(cluster.waitForLeader())).isGreaterThan(oldTerm);
       cluster.appendValue(0, oldTerm, "rejected");
-      cluster.healNetwork();
       cluster.commitValues(1, 10);
       cluster.waitForConvergence();
       assertThat(cluster.committedValues).doesNotContain("rejected");
