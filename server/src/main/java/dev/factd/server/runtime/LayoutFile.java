@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -19,12 +20,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A copy of the newest layout, followed by its CRC-32C. The root log has the layout too, but is
- * applied only once its voters are connected, which needs their addresses. Thread-safe.
+ * applied only once its voters are connected, which needs their addresses. A node without a layout
+ * counts as new, and no node can admit it after a restart of all, so there are two such files.
+ * Thread-safe.
  */
 public final class LayoutFile {
   private static final Logger LOG = LoggerFactory.getLogger(LayoutFile.class);
 
-  private final Path file;
+  private final List<Path> files;
   private final ClusterLayout loadedLayout;
 
   // Only the newest layout waits for the disk.
@@ -39,8 +42,8 @@ public final class LayoutFile {
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   public LayoutFile(Path dataDirectory) throws IOException {
-    file = dataDirectory.resolve("layout");
-    loadedLayout = Files.exists(file) ? readLayout(file) : ClusterLayout.getDefaultInstance();
+    files = List.of(dataDirectory.resolve("layout"), dataDirectory.resolve("layout.copy"));
+    loadedLayout = readFirstIntactLayout(files);
   }
 
   /** Returns the layout that the file had at the start, or the default instance. */
@@ -64,18 +67,23 @@ public final class LayoutFile {
 
   /** Blocks until the layout is durable. */
   public void writeLayout(ClusterLayout layout) throws IOException {
-    DurableFiles.replaceFile(file, appendChecksum(layout.toByteArray()));
+    byte[] contents = appendChecksum(layout.toByteArray());
+    for (Path file : files) {
+      DurableFiles.replaceFile(file, contents);
+    }
   }
 
-  private static ClusterLayout readLayout(Path file) throws IOException {
-    byte[] contents = Files.readAllBytes(file);
-    byte[] payload = Arrays.copyOf(contents, Math.max(0, contents.length - Integer.BYTES));
-    if (!Arrays.equals(contents, appendChecksum(payload))) {
-      LOG.warn("Ignoring {}, whose checksum is wrong. Another node supplies the layout", file);
-      return ClusterLayout.getDefaultInstance();
+  private static ClusterLayout readFirstIntactLayout(List<Path> files) throws IOException {
+    for (Path file : files.stream().filter(Files::exists).toList()) {
+      byte[] contents = Files.readAllBytes(file);
+      byte[] payload = Arrays.copyOf(contents, Math.max(0, contents.length - Integer.BYTES));
+      if (Arrays.equals(contents, appendChecksum(payload))) {
+        return new MessageDecoder<>(ClusterLayout.parser())
+            .decodeStored(CodedInputStream.newInstance(payload));
+      }
+      LOG.warn("Ignoring {}, whose checksum is wrong", file);
     }
-    return new MessageDecoder<>(ClusterLayout.parser())
-        .decodeStored(CodedInputStream.newInstance(payload));
+    return ClusterLayout.getDefaultInstance();
   }
 
   private static byte[] appendChecksum(byte[] payload) {

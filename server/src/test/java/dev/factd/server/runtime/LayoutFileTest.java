@@ -7,27 +7,38 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LayoutFileTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
   @Test
-  void layoutIsReadBackUnlessDamaged(@TempDir Path directory) throws IOException {
-    SplittableRandom random = new SplittableRandom(1);
-    Path file = directory.resolve("layout");
+  void layoutIsReadBackUnlessBothFilesAreDamaged(@TempDir Path directory) throws IOException {
     for (int attempt = 0; attempt < 50; attempt++) {
       ClusterLayout layout = ClusterLayout.newBuilder().setClusterUid(random.nextLong()).build();
       new LayoutFile(directory).writeLayout(layout);
-      assertThat(new LayoutFile(directory).getLoadedLayout()).isEqualTo(layout);
 
-      byte[] bytes = Files.readAllBytes(file);
-      int index = random.nextInt(bytes.length);
-      bytes[index] ^= (byte) random.nextInt(1, 256);
-      Files.write(file, Arrays.copyOf(bytes, random.nextBoolean() ? index : bytes.length));
+      List<String> names = List.of("layout", "layout.copy");
+      for (String name : random.nextBoolean() ? names : names.reversed()) {
+        assertThat(new LayoutFile(directory).getLoadedLayout()).isEqualTo(layout);
+        damageFile(directory.resolve(name));
+      }
       assertThat(new LayoutFile(directory).getLoadedLayout())
           .isEqualTo(ClusterLayout.getDefaultInstance());
-      Files.delete(file);
+    }
+  }
+
+  private void damageFile(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int index = random.nextInt(bytes.length);
+    bytes[index] ^= (byte) random.nextInt(1, 256);
+    switch (random.nextInt(3)) {
+      case 0 -> Files.write(file, bytes);
+      case 1 -> Files.write(file, Arrays.copyOf(bytes, index));
+      default -> Files.delete(file);
     }
   }
 }
