@@ -89,6 +89,10 @@ public final class MembershipChanges {
             .clearLeavingNodes()
             .addAllLeavingNodes(Layouts.subtract(layout.getLeavingNodesList(), lostIds))
             .addAllLostNodes(lostIds);
+    if (next.getNodesCount() - next.getLeavingNodesCount() < layout.getReplicaCount()) {
+      // No node could take over the replicas, so applyRequest would refuse these removals too.
+      next.clearLeavingNodes();
+    }
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       Placement placement = layout.getShards(shard);
       List<Integer> target =

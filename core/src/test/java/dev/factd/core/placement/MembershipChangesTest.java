@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.NodeInfo;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +47,17 @@ class MembershipChangesTest {
 
     assertThatThrownBy(() -> MembershipChanges.applyRequest(createLayout(3, 2), request))
         .hasMessageContaining("would leave 2 nodes for 3 replicas");
+  }
+
+  @Test
+  void recoveryCancelsARemovalOnlyIfTooFewNodesWouldRemain() {
+    ClusterLayout layout = removeNode(createLayout(5, 2), 2);
+
+    ClusterLayout recovered = MembershipChanges.dropLostNodes(layout, Set.of(0, 1, 2), List.of(2));
+    assertThat(recovered.getLeavingNodesList()).isEmpty();
+
+    recovered = MembershipChanges.dropLostNodes(layout, Set.of(0, 1, 2, 3), List.of(2));
+    assertThat(recovered.getLeavingNodesList()).containsExactly(2);
   }
 
   @Test
