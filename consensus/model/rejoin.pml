@@ -16,7 +16,7 @@
  *   FOUNDING     the group is new; a node that has run since then opens it without a query
  *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
  *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
- *   WIPE_REMOVED a removed voter may restart on an empty disk, beside another damaged disk
+ *   REMOVED      node 3 has replaced node 2 while node 0 was cut off; node 2 starts on an empty disk
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -39,6 +39,8 @@
 #define IS_MAJORITY(set, all) ((all) == 0 || 2 * COUNT((set) & (all)) > COUNT(all))
 #define IS_QUORUM(set, entry) (IS_MAJORITY(set, voters[entry]) && IS_MAJORITY(set, outgoing[entry]))
 #define ALL_VOTERS(entry) (voters[entry] | outgoing[entry])
+#define IS_IN_EVERY_QUORUM(id) (!IS_QUORUM(ALL_NODES & ~BIT(id), last_entry[id]))
+#define REMOVAL_ENTRY 3
 #define POSITION(entry) (entry_term[entry] * 16 + (entry))
 #define FOR_EACH_NODE for (other : 0 .. NODE_COUNT - 1)
 /* A node that knows the recovery epoch exchanges no message with a dropped node. */
@@ -166,20 +168,29 @@ inline damage_disk() {
         knows_epoch = knows_epoch & ~BIT(node)
      :: else
      fi
-#ifdef WIPE_REMOVED
-  :: !HAS(ALL_VOTERS(committed_entry), node) ->
-     last_entry[node] = 0;
-     term[node] = 0
-#endif
   :: true
   fi
 }
 
 inline receive_layout() {
   select (other : 0 .. NODE_COUNT - 1);
+#ifdef REMOVED
+  /* The voters that answer the sender's barrier. A layout with its removal makes a node exit. */
+  select (responders : 0 .. ALL_NODES);
+  responders = (responders & joined) | BIT(other);
+  for (chosen : 0 .. NODE_COUNT - 1) {
+    best = best | (HAS(responders, chosen) && HAS(prefix[last_entry[chosen]], REMOVAL_ENTRY))
+  }
+#endif
   if
 #ifdef NO_RUNNING_SENDER
   :: !HAS(without_layout, other) ->
+#elif defined(REMOVED)
+  :: HAS(joined, other) &&
+#ifndef NO_SENDER_BARRIER
+     (IS_QUORUM(responders, last_entry[other]) || IS_IN_EVERY_QUORUM(other)) &&
+#endif
+     (node != 2 || !best) ->
 #else
   :: HAS(joined, other) ->
 #endif
@@ -272,6 +283,16 @@ active proctype run_group() {
     last_entry[2] = newest_entry;
     node = 0;
 #endif
+#ifdef REMOVED
+    node = 1;
+    append_entry(ALL_NODES & ~BIT(2), FOUNDERS);
+    append_entry(ALL_NODES & ~BIT(2), 0);
+    committed_entry = REMOVAL_ENTRY; last_entry[3] = REMOVAL_ENTRY; leaders = BIT(1);
+    joined = ALL_NODES;
+    restart_nodes(BIT(2));
+    last_entry[2] = 0; term[2] = 0; without_layout = BIT(2);
+    node = 0;
+#endif
 #ifdef FORCE
     force_members();
 #endif
@@ -315,7 +336,7 @@ end:
          :: else
          fi
        }
-#ifndef FORCE
+#if !defined(FORCE) && !defined(REMOVED)
        /* Every layout has the same epoch, so a node may as well get one at once. */
        joined = 0; without_layout = 0;
 #endif

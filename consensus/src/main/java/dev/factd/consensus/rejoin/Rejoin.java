@@ -427,7 +427,7 @@ public final class Rejoin {
       return new Wait(
           "all voters have restarted; waiting for the demoted nodes "
               + demotedVoters
-              + ", which may have continued the cluster with --force-members; start them, or see --trust-disk",
+              + ", which may have continued the cluster with --force-members; start them, with --trust-disk if they have lost their disks, or see --trust-disk for nodes that are gone",
           demotedVoters);
     }
     // Voters that are not restored may all have forgotten the change to the target voters. A new

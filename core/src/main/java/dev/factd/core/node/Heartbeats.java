@@ -80,7 +80,13 @@ final class Heartbeats {
   private void exchangeLayout(int senderId, Heartbeat heartbeat) {
     ClusterLayout layout = member.getLayout();
     if (LayoutExchange.shouldSendLayout(layout, member.hasJoined(), heartbeat)) {
-      router.sendLayout(senderId);
+      if (LayoutExchange.needsCurrentLayout(heartbeat)
+          && !member.root.getGroup().isInEveryQuorum()) {
+        // The other voters may have removed the sender while this node was cut off.
+        member.getBarrier().await(() -> router.sendLayout(senderId), _ -> {});
+      } else {
+        router.sendLayout(senderId);
+      }
     } else if (!member.hasJoined() && heartbeat.getLayoutGeneration() > layout.getGeneration()) {
       // This asks for the layout of a sender that this node's layout may lack.
       router.sendMessage(senderId, createMessage());

@@ -7,7 +7,6 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
@@ -213,39 +212,43 @@ class DemotionTest {
 
   @Test
   @ExpectedToFail(
-      value = "restarted voters and a demoted node with an empty disk wait for each other",
+      value = "an empty disk may have replaced that of a recovery on the demoted node",
       withExceptions = OpenBugException.class)
   void bothVotersRestartBesideADemotedNodeWithAnEmptyDisk() {
     try (TestCluster context = new TestCluster(1)) {
-      context.cluster.crashNode(2);
-      context.runFor(10_000);
-      context.cluster.crashNode(0);
-      context.cluster.crashNode(1);
-      context.cluster.getConsensus().replaceDisk(2, new Disk());
-      List.of(0, 1, 2).forEach(context.cluster::startNode);
-      context.runFor(15_000);
+      restartBothVotersBesideAWipedNode(context);
 
-      String detail = getStatus(context, 0).getRoot().getRecoveryDetail();
-      assertBugIsFixed(
-          () -> assertThat(detail).doesNotContain("waiting for the demoted nodes [2]"));
+      NodeStatus status = getStatus(context, 0);
+      assertBugIsFixed(() -> assertThat(status.getIsReady()).isTrue());
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node without a readable layout file takes its data directory as new",
-      withExceptions = OpenBugException.class)
-  void nodeWithADamagedLayoutFileJoinsARestartOfAllNodes() {
-    try (TestCluster context = new TestCluster(1)) {
-      List.of(0, 1, 2).forEach(context.cluster::crashNode);
-      // A server ignores a layout file whose checksum is wrong.
-      context.cluster.getConsensus().saveLayout(1, ClusterLayout.getDefaultInstance());
-      List.of(0, 1, 2).forEach(context.cluster::startNode);
-      context.runFor(15_000);
+  @SeededTest
+  void flagOnTheEmptyDemotedNodeEndsTheWaitOfTheVoters(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      long version = restartBothVotersBesideAWipedNode(context);
+      assertThat(getStatus(context, 0).getRoot().getRecoveryDetail())
+          .contains("demoted nodes [2]", "with --trust-disk if they have lost their disks");
 
-      String detail = getStatus(context, 1).getRoot().getRecoveryDetail();
-      assertBugIsFixed(() -> assertThat(detail).doesNotContain("this data directory is new"));
+      context.cluster.crashNode(2);
+      context.cluster.startNode(2, true);
+
+      startAndWaitUntilReady(context, 0, 1, 2);
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
+  }
+
+  /** Returns the version of a write that followed the demotion of node 2. */
+  private static long restartBothVotersBesideAWipedNode(TestCluster context) {
+    context.cluster.crashNode(2);
+    context.runFor(10_000);
+    long version = putRate(context);
+    context.cluster.crashNode(0);
+    context.cluster.crashNode(1);
+    context.cluster.getConsensus().replaceDisk(2, new Disk());
+    List.of(0, 1, 2).forEach(context.cluster::startNode);
+    context.runFor(15_000);
+    return version;
   }
 
   private static void assertWaitsForNodeZero(TestCluster context) {

@@ -13,6 +13,7 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,32 @@ class VoterChangeTest {
       context.runFor(10_000);
 
       assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
+      context.healNetwork();
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  /** Node 0 misses the whole replacement, and node 1 forgets it. Only node 3 has the write. */
+  @SeededTest
+  void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode(long seed) {
+    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      Disk oldDisk = consensus.copyDisk(1);
+      context.network.dropMessages(matchNode(0));
+      WriteRequest write = context.createWrite(Writer.createPut("rate", 1));
+      long version = context.callWithRetries(api -> api.write(write)).getVersion();
+      replaceNode(context, 2);
+      context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
+      context.runFor(5_000);
+
+      context.network.dropMessages(matchNode(3));
+      context.restartWithDisk(1, oldDisk);
+      context.restartWithDisk(2, new Disk());
+      context.runFor(10_000);
+
+      assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
+      assertThat(context.getStatus(2).getRoot().getRecoveryDetail()).contains("was removed");
       context.healNetwork();
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
