@@ -53,7 +53,12 @@ final class FrameRouter implements RouteTable.Links {
   }
 
   void tick() {
-    routes.tick();
+    try {
+      routes.tick();
+    } catch (RuntimeException e) {
+      // The scheduler would silently end the ticks, and with them all failure detection.
+      LOG.error("A tick of the route table failed", e);
+    }
   }
 
   /** Counts as a use of the route, because the caller may send nothing until it is connected. */
@@ -146,7 +151,13 @@ final class FrameRouter implements RouteTable.Links {
 
   @Override
   public List<Integer> listRelayIds() {
-    return peers.listConnectedIds();
+    return peers.listConnectedIds().stream().filter(id -> !isPartlyBroken(id)).toList();
+  }
+
+  @Override
+  public boolean isPartlyBroken(int targetId) {
+    Peer peer = peers.getPeer(targetId);
+    return peer != null && peer.getBulkFailures().isFailing(System.nanoTime());
   }
 
   @Override

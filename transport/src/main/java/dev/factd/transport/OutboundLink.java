@@ -79,6 +79,13 @@ final class OutboundLink {
   }
 
   private Session createSession(Channel connectedChannel, long processId) {
+    if (lane == Lane.BULK) {
+      connectedChannel
+          .closeFuture()
+          .addListener(_ -> peer.getBulkFailures().recordFailure(System.nanoTime()));
+    } else if (lane == Lane.CONTROL) {
+      peer.getBulkFailures().clear();
+    }
     return new Session(
         new SendQueue(
             connectedChannel, lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get),

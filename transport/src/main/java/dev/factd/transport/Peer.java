@@ -16,6 +16,7 @@ final class Peer {
   private final InetSocketAddress address;
   private final List<OutboundLink> links;
   private final ProcessHistory processes = new ProcessHistory();
+  private final BulkFailures bulkFailures = new BulkFailures();
   private volatile boolean isConnected;
   private int connectedLaneCount;
   private boolean isRefusalReportable;
@@ -38,6 +39,10 @@ final class Peer {
 
   ProcessHistory getProcesses() {
     return processes;
+  }
+
+  BulkFailures getBulkFailures() {
+    return bulkFailures;
   }
 
   boolean isConnected() {

@@ -14,7 +14,6 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,7 +50,7 @@ public final class PeerTransport implements Closeable {
     context =
         new TransportContext(
             config,
-            new SecureRandom().nextLong(),
+            ProcessHistory.createProcessId(),
             new ClusterUid(),
             this::receiveFrame,
             barrierLoop,

@@ -1,6 +1,7 @@
 package dev.factd.transport;
 
 import java.net.ProtocolException;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,8 +15,16 @@ import java.util.concurrent.ConcurrentHashMap;
  * would vote and answer without the entries that its successor has acknowledged.
  */
 final class ProcessHistory {
+  private static final int RANDOM_BIT_COUNT = 20;
+
   private final Map<Long, Long> firstHelloNanosByProcess = new HashMap<>();
   private final Set<Long> replacedProcessIds = ConcurrentHashMap.newKeySet();
+
+  /** Returns an id that exceeds those of earlier processes, unless the clock has gone back. */
+  static long createProcessId() {
+    return (System.currentTimeMillis() << RANDOM_BIT_COUNT)
+        | new SecureRandom().nextInt(1 << RANDOM_BIT_COUNT);
+  }
 
   /**
    * Records the answer to a connection attempt that began at {@code attemptNanos}. Its sender has
@@ -27,14 +36,20 @@ final class ProcessHistory {
     recordProcess(hello.processId(), attemptNanos, nowNanos);
   }
 
-  /** Returns false for a replaced process. One that is new replaces all others. */
+  /**
+   * Returns whether a relayed frame of {@code processId} is admitted. A new process replaces all
+   * others, unless its id is lower: a delayed frame must not replace the current process. If the
+   * clock has gone back, the new process is therefore admitted only after a direct hello.
+   */
   synchronized boolean admitProcess(long processId, long nowNanos) {
-    if (replacedProcessIds.contains(processId)) {
+    if (firstHelloNanosByProcess.containsKey(processId)) {
+      return true;
+    }
+    if (replacedProcessIds.contains(processId)
+        || firstHelloNanosByProcess.keySet().stream().anyMatch(id -> id > processId)) {
       return false;
     }
-    if (!firstHelloNanosByProcess.containsKey(processId)) {
-      recordProcess(processId, nowNanos, nowNanos);
-    }
+    recordProcess(processId, nowNanos, nowNanos);
     return true;
   }
 

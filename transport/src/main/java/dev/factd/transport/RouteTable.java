@@ -52,6 +52,11 @@ public final class RouteTable {
     /** Returns the other nodes that may forward messages. */
     List<Integer> listRelayIds();
 
+    /** Returns whether the link to {@code targetId} loses some messages, if not the probes. */
+    default boolean isPartlyBroken(int targetId) {
+      return false;
+    }
+
     default void onRouteChange(int targetId, int nextHopId) {}
   }
 
@@ -92,7 +97,8 @@ public final class RouteTable {
     if (!probe.isReply()) {
       links.sendProbe(previousHopId, originId, new Probe(true, probe.tick()));
       route.hasReceivedRelayedProbe |= previousHopId != originId;
-    } else if (probe.tick() <= currentTick) {
+    } else if (probe.tick() <= currentTick
+        && !(previousHopId == originId && links.isPartlyBroken(originId))) {
       // A reply with a later tick answers a probe from before this node's restart.
       route.answeredTicks.merge(previousHopId, probe.tick(), Math::max);
     }
@@ -137,7 +143,8 @@ public final class RouteTable {
       if (remainingProbingTicks > 0) {
         evaluateReplies();
       }
-      unansweredTickCount = hasReceived ? 0 : unansweredTickCount + (hasSent ? 1 : 0);
+      boolean isAnswered = hasReceived && !links.isPartlyBroken(targetId);
+      unansweredTickCount = isAnswered ? 0 : unansweredTickCount + (hasSent ? 1 : 0);
       int silentTicks = hasReceived ? 0 : silentTickCount + (hasSent ? 1 : 0);
       silentTickCount = silentTicks;
 

@@ -303,6 +303,46 @@ final class PeerTransportTest {
     assertThat(nodes.get(2).messages).isEmpty();
   }
 
+  /** The node with the higher id sends on the connections that the other has opened. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void relaysWhileALinkCarriesOnlySmallMessages(int senderId, int receiverId) throws Exception {
+    Map<Integer, String> addresses = new HashMap<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      addresses.put(nodeId, formatAddress(new TestNode(nodeId).port));
+    }
+    TestNode sender = nodes.get(senderId);
+    TestNode receiver = nodes.get(receiverId);
+    byte[] payload = new byte[16 * SmallPacketProxy.MAX_READ_BYTES];
+    try (SmallPacketProxy proxyOfZero = new SmallPacketProxy(nodes.get(0).port);
+        SmallPacketProxy proxyOfOne = new SmallPacketProxy(nodes.get(1).port)) {
+      String relayAddress = addresses.get(2);
+      nodes
+          .get(0)
+          .transport
+          .setPeerAddresses(Map.of(1, formatAddress(proxyOfOne.getPort()), 2, relayAddress));
+      nodes
+          .get(1)
+          .transport
+          .setPeerAddresses(Map.of(0, formatAddress(proxyOfZero.getPort()), 2, relayAddress));
+      nodes.get(2).transport.setPeerAddresses(addresses);
+      sender.waitForEvent("connected " + receiverId);
+      receiver.waitForEvent("connected " + senderId);
+
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> {
+                receiver.transport.send(senderId, Lane.CONTROL, CHANNEL, new byte[0]);
+                sender.transport.send(receiverId, Lane.CONTROL, CHANNEL, new byte[0]);
+                sender.transport.send(receiverId, Lane.BULK, CHANNEL, payload);
+                return receiver.messages.stream()
+                    .anyMatch(message -> message.payload().hasRemaining());
+              });
+    }
+  }
+
   @Test
   void relaysTheLargestPayloadToAPeerThatWasNeverConnected() throws Exception {
     Map<Integer, String> addresses = startConnectedNodes(3);
@@ -388,6 +428,15 @@ final class PeerTransportTest {
     assertThat(relayFrames(node, address, 8, 7, 8)).containsExactly(8L, 8L);
 
     assertIsRefused(node, new Hello("test", 0, 0, 7, Lane.BULK, address));
+  }
+
+  @Test
+  void delayedFrameOfAnUnknownEarlierProcessDoesNotReplaceTheCurrentOne() throws Exception {
+    TestNode node = new TestNode(1);
+    String address = formatAddress(reservePort());
+    node.transport.setPeerAddresses(Map.of(0, address, 2, address));
+
+    assertThat(relayFrames(node, address, 8, 7, 8)).containsExactly(8L, 8L);
   }
 
   /** Relays a frame of each process of node 0 through node 2, and returns those that arrive. */

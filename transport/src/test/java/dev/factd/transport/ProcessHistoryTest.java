@@ -1,5 +1,6 @@
 package dev.factd.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.ProtocolException;
@@ -19,5 +20,17 @@ final class ProcessHistoryTest {
     assertThatThrownBy(() -> history.recordHello(earlier, 70, 80))
         .hasMessageContaining("another process has replaced this one as node 0");
     history.verifyIsNotReplaced(later);
+  }
+
+  @Test
+  void processWhoseClockHasGoneBackIsAdmittedAfterItsHello() throws ProtocolException {
+    ProcessHistory history = new ProcessHistory();
+    assertThat(history.admitProcess(2, 10)).isTrue();
+    assertThat(history.admitProcess(1, 20)).isFalse();
+
+    history.recordHello(new Hello("test", 0, 0, 1, Lane.BULK, "node:1"), 30, 40);
+
+    assertThat(history.admitProcess(1, 50)).isTrue();
+    assertThat(history.admitProcess(2, 60)).isFalse();
   }
 }

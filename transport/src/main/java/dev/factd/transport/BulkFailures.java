@@ -1,0 +1,35 @@
+package dev.factd.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects a link on which only the bulk lane keeps failing, as on a path that drops large packets.
+ * Probes are small, so they do not show that. Thread-safe.
+ */
+final class BulkFailures {
+  private static final int MIN_FAILURE_COUNT = 2;
+
+  /** The link is tried again after this time, which each further failure doubles. */
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int MAX_DOUBLING_COUNT = 6;
+
+  private int failureCount;
+  private long retryNanos;
+
+  /** Records that a connection of the bulk lane has closed after its handshake. */
+  synchronized void recordFailure(long nowNanos) {
+    failureCount++;
+    int doublingCount = Math.clamp(failureCount - (long) MIN_FAILURE_COUNT, 0, MAX_DOUBLING_COUNT);
+    retryNanos = nowNanos + (MIN_BACKOFF_NANOS << doublingCount);
+  }
+
+  /** Call it when the control lane connects: the earlier failures concerned the whole link. */
+  synchronized void clear() {
+    failureCount = 0;
+  }
+
+  synchronized boolean isFailing(long nowNanos) {
+    return failureCount >= MIN_FAILURE_COUNT && nowNanos - retryNanos < 0;
+  }
+}
