@@ -14,7 +14,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedOutputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -70,14 +69,14 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
 
   private final class Call {
     private final ServerCallStreamObserver<CaptureChunk> observer;
-    private final Path scratchFile;
+    private final ScratchFile scratchFile;
     private final Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
 
     /** Gets a permit whenever the call becomes writable or is cancelled. */
     private final Semaphore events = new Semaphore(0);
 
     Call(ServerCallStreamObserver<CaptureChunk> observer, Path scratchFile) {
-      this.scratchFile = scratchFile;
+      this.scratchFile = new ScratchFile(scratchFile, scratchDirectory.toFile()::getUsableSpace);
       this.observer = observer;
       observer.setOnReadyHandler(events::release);
       observer.setOnCancelHandler(events::release);
@@ -85,7 +84,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
 
     /** Closes {@code snapshot}, and returns the status with which the call ends. */
     Status transfer(StateMachine.Snapshot snapshot) {
-      try (Closeable _ = () -> Files.deleteIfExists(scratchFile)) {
+      try (scratchFile) {
         try (snapshot) {
           observer.onNext(
               CaptureChunk.newBuilder().setFormatVersion(DataDirectory.FORMAT_VERSION).build());
@@ -97,13 +96,13 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
         return AuthorizationInterceptor.toStatus(e);
       } catch (IOException e) {
         return Status.FAILED_PRECONDITION.withDescription(
-            "cannot use the scratch file " + scratchFile + ": " + e);
+            "cannot use the scratch file " + scratchFile.path() + ": " + e);
       }
     }
 
     private void writeScratchFile(StateMachine.Snapshot snapshot) throws IOException {
       compressionPermits.acquireUninterruptibly();
-      try (OutputStream file = Files.newOutputStream(scratchFile);
+      try (OutputStream file = scratchFile.openOutput();
           OutputStream output =
               new BufferedOutputStream(
                   new ZstdOutputStreamNoFinalizer(file, COMPRESSION_LEVEL).setChecksum(true),
@@ -117,10 +116,11 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     }
 
     private void sendScratchFile() throws IOException, AccessDeniedException {
-      try (InputStream file = Files.newInputStream(scratchFile)) {
+      try (InputStream file = Files.newInputStream(scratchFile.path())) {
         byte[] buffer = new byte[CHUNK_BYTES];
         for (int length; waitUntilWritable() && (length = file.read(buffer)) >= 0; ) {
           grant.checkNotRevoked();
+          scratchFile.checkFreeSpace();
           observer.onNext(
               CaptureChunk.newBuilder().setData(ByteString.copyFrom(buffer, 0, length)).build());
         }
