@@ -1,11 +1,13 @@
 package dev.factd.core.fact;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.wire.SplitPart;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
+import dev.factd.testsupport.OpenBugException;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +19,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows one fact, whose shard may split, lose entries, and be restored from any backup. */
 class PublicTermTest {
@@ -32,18 +36,9 @@ class PublicTermTest {
   @Property(seed = "1", tries = 200)
   void termsAndVersionsIncrease(@ForAll Random random, @ForAll boolean hasDoubledTerm)
       throws IOException {
-    backups.clear();
-    clockMicros = 1_800_000_000_000_000L;
-    lastPublicTerm = 0;
-    lastVersion = 0;
-    store = createStore();
-    raftTerm = 2;
+    startShard();
     if (hasDoubledTerm) {
-      // What format 2 stored after an epoch, a split and another epoch.
-      raftTerm = clockMicros;
-      SplitState state =
-          new SplitState(1, new ShardMap(1, 2), clockMicros, 0, SplitState.Handoff.NONE, 0);
-      applyEntry(entry -> entry.setSplitState(state));
+      doubleTerm();
     }
     for (int step = 0; step < 30; step++) {
       commitFact();
@@ -57,6 +52,40 @@ class PublicTermTest {
         default -> restoreBackup(earlierState);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup does not know of a term that format 2 doubled after it was taken",
+      withExceptions = OpenBugException.class)
+  void termIncreasesAfterTheRestoreOfABackupFromBeforeItWasDoubled() throws IOException {
+    startShard();
+    commitFact();
+    byte[] backup = writeBackup();
+    doubleTerm();
+    commitFact();
+    clockMicros += STEP_MICROS;
+
+    restoreBackup(backup);
+
+    assertBugIsFixed(() -> assertThat(getPublicTerm()).isGreaterThan(lastPublicTerm));
+  }
+
+  private void startShard() {
+    backups.clear();
+    clockMicros = 1_800_000_000_000_000L;
+    lastPublicTerm = 0;
+    lastVersion = 0;
+    store = createStore();
+    raftTerm = 2;
+  }
+
+  /** Applies what format 2 stored after an epoch, a split and another epoch. */
+  private void doubleTerm() {
+    raftTerm = clockMicros;
+    SplitState state =
+        new SplitState(1, new ShardMap(1, 2), clockMicros, 0, SplitState.Handoff.NONE, 0);
+    applyEntry(entry -> entry.setSplitState(state));
   }
 
   private void commitFact() {

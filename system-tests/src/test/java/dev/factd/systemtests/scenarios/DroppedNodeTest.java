@@ -20,7 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Nodes that a recovery has dropped, and that were only paused. */
+/** Nodes that a recovery has dropped, and that return while the survivor is down. */
 class DroppedNodeTest {
   @TempDir Path directory;
 
@@ -54,10 +54,36 @@ class DroppedNodeTest {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
 
-      Throwable error = catchThrowable(() -> readRateWithNewClient(cluster));
-      assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
-      assertThat(error).isInstanceOf(RetryableException.class);
+      assertNewClientIsRefused(cluster);
     }
+  }
+
+  @ConcurrentTest
+  @ExpectedToFail(
+      value = "Voters that have all restarted do not wait for a node that never was a root voter",
+      withExceptions = OpenBugException.class)
+  void restartedVotersGiveNoAnswerAfterARecoveryOnALearner() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 4, "--shards=1")) {
+      List<LocalNode> nodes = cluster.getProcesses().getNodes();
+      assertThat(cluster.getClient().getTopology().getRootVotersList()).doesNotContain(3);
+      FactdClient survivorClient = cluster.getPinnedClients().get(3);
+      survivorClient.put("rate", encodeNumber(1));
+      nodes.forEach(LocalNode::kill);
+      nodes.get(3).restart("--force-members=3");
+      survivorClient.put("rate", encodeNumber(2));
+      nodes.get(3).kill();
+      for (LocalNode node : nodes.subList(0, 3)) {
+        node.restart();
+      }
+
+      assertNewClientIsRefused(cluster);
+    }
+  }
+
+  private static void assertNewClientIsRefused(TestCluster cluster) {
+    Throwable error = catchThrowable(() -> readRateWithNewClient(cluster));
+    assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
+    assertThat(error).isInstanceOf(RetryableException.class);
   }
 
   /** Only the survivor, node 0, has the record "fee". It is down afterwards. */
