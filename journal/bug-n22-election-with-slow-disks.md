@@ -18,5 +18,15 @@ and the test failed 9 of 40 runs. It now passes 40 of 40.
 
 **Test.** `SlowPeerTest.electionEndsAlthoughEachVoteTakesLongerThanTheElectionTimeout`.
 
-**Open.** A second tester (a model) found that syncs of 2 s and 3 s elect a leader, but with 5 s a shard had none after 180 s: each winner stepped down.
-The probable cause, not confirmed, is that the leader's own check of its quorum keeps its timeout of 1 s.
+## Each winner stepped down
+
+A second tester (a model) found that with syncs of 5 s a shard had no leader after 180 s.
+
+**Cause.** The guess was the leader's fixed timeout for its quorum check. The library's log showed why that check failed. A voter's timer expired during its own two syncs, so it asked for a pre-vote
+just after its vote. SOFAJRaft answers a pre-vote only after the log's sync, so the new leader's group thread waited 5 s for its first entry, and handled no response to a heartbeat.
+
+**Fix.** `RaftNode.handlePreVoteRequest` decides from memory. A pre-vote promises nothing, so it needs no durable position.
+
+**Cost.** None. With syncs of 5 s an election still takes up to about two minutes, because each attempt takes 5 to 15 s until the timeout has doubled past three syncs.
+
+**Test.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced`.

@@ -22,5 +22,13 @@ keeps a bound on each child's term (`TermFloors`), which a new import exceeds.
 **Limit.** A backup cannot know of a term that 0.4.0 doubled after it was taken. Restoring it gives that shard lower tokens once. By reading, the same holds
 if the shard has logged no entry in its doubled term, and so has committed none of those tokens.
 
-**Tests.** `PublicTermTest` runs random sequences of elections, splits, recoveries and restores. `StoredBackupTest` restores a backup of 0.4.0 with a doubled term.
+A restore could exceed every such term, but only at a higher price. Each split between two recoveries added one clock value, and up to 10 splits lead to a shard, also splits that the backup
+does not know of. So the bound is 11 clock values, 2 × 10¹⁶, for every shard.
+
+| Option | Verdict |
+| --- | --- |
+| Start there when restoring a backup of format 1 or 2 | A later restore of a backup of format 3 from before that restore would lower the tokens of every shard, also in clusters that never had a doubled term. |
+| Start there in every restore and epoch | Terms would exceed 2⁵³ in every recovered cluster. The HTTP interface and `--json` print them as numbers, so a reader that parses doubles would see several terms as one, and accept a superseded token. |
+
+**Tests.** `PublicTermTest.termIncreasesAfterTheRestoreOfABackupFromBeforeItWasDoubled` is expected to fail. `PublicTermTest` runs random sequences of elections, splits, recoveries and restores. `StoredBackupTest` restores a backup of 0.4.0 with a doubled term.
 `ShardFoundingTest.termAheadOfTheClockOutlivesTheLossOfItsShard` covers the bound.
