@@ -10,6 +10,8 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.jraft.LibrarySetup;
 import dev.factd.raft.proto.ReplicaProtos.CallQuery;
+import dev.factd.raft.proto.ReplicaProtos.Query;
+import dev.factd.raft.proto.ReplicaProtos.Reply;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Responder;
@@ -52,6 +54,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-io-", 0).factory());
   private final NodeContext context;
   private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
+  private final Set<Integer> quarantinedGroupIds = ConcurrentHashMap.newKeySet();
   private volatile Set<Integer> ignoredNodeIds = Set.of();
 
   // Guarded by this.
@@ -185,6 +188,9 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     try {
       if (shouldKeepCopy) {
         GroupStorage.quarantineGroup(context.dataDirectory(), groupId);
+        if (GroupStorage.hasQuarantinedCopy(context.dataDirectory(), groupId)) {
+          quarantinedGroupIds.add(groupId);
+        }
       } else {
         GroupStorage.delete(context.dataDirectory(), groupId);
       }
@@ -226,12 +232,18 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
           || (group != null && group.deliverFrame(senderId, frame))) {
         return;
       }
-      // A restarted node connects before it opens its groups. Without a response, a leader's probe
-      // would delay the replica's catch-up by its whole timeout.
+      GroupChannel channel = new GroupChannel(frame.groupId(), context.transport(), Runnable::run);
       if (frame.message() instanceof AppendEntriesRequest || frame.message() instanceof CallQuery) {
-        GroupChannel channel =
-            new GroupChannel(frame.groupId(), context.transport(), Runnable::run);
+        // A restarted node connects before it opens its groups. Without a response, a leader's
+        // probe would delay the replica's catch-up by its whole timeout.
         new Responder(channel, senderId, frame.callId()).refuse("the replica is not open");
+      } else if (frame.message() instanceof Query query
+          && group == null
+          && quarantinedGroupIds.contains(frame.groupId())) {
+        // The group's log may have kept a move that the recovered layout lacks. Its restarted
+        // voters then wait for this node, which counts as a voter that has lost its disk.
+        channel.sendMessage(
+            senderId, Reply.newBuilder().setQueryId(query.getId()).setIsEmpty(true).build());
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("Dropped a Raft message from node {}: {}", senderId, e.getMessage());

@@ -17,6 +17,24 @@ class UnopenedGroupTest {
   private static final int GROUP_ID = 7;
   private static final long CALL_ID = 42;
 
+  /** A recovered layout lacks the replica of node 2, which the group's log still has as a voter. */
+  @Test
+  void restartedVotersDoNotWaitForAQuarantinedReplica(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(3, 10);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1);
+      cluster.getNode(2).node().consensus.quarantineGroup(cluster.groupId);
+
+      cluster.startNodes(0, 1);
+
+      TestCluster.await()
+          .until(() -> cluster.getState(0).isCaughtUp && cluster.getState(1).isCaughtUp);
+      assertThat(cluster.getState(0).getValues()).isEqualTo(cluster.committedValues);
+    }
+  }
+
   @Test
   void nodeRefusesTheProbeOfAGroupThatItHasNotOpened(@TempDir Path directory) throws Exception {
     Map<Integer, String> addresses =

@@ -37,7 +37,7 @@ final class Problems {
         .forEach(
             shard ->
                 problems.add(
-                    "No running member has the facts of shard %1$s. Start or add a node with its files, restore a backup, or restart all nodes with --force-members and --accept-loss %1$s and import the definitions again."
+                    "No running member has the facts of shard %1$s. Start or add a node with its files unless it was dropped, restore a backup, or restart all nodes with --force-members and --accept-loss %1$s. Before that restart, copy the shard's directory from a dropped node to a member; without one, import the definitions again."
                         .formatted(shard)));
     addFunctionProblems(problems, summary);
     long undefinedInputCount = summary.sumOverLeaders(LeaderStatus::getUndefinedInputCount);

@@ -66,9 +66,14 @@ public final class ShardFounding {
         }
         continue;
       }
-      List<Integer> replicas =
-          Layouts.listNodeIds(layout).stream().limit(layout.getReplicaCount()).toList();
+      List<Integer> nodeIds = Layouts.listNodeIds(layout);
+      List<Integer> replicas = nodeIds.stream().limit(layout.getReplicaCount()).toList();
       next.setShards(shard, Placement.newBuilder().addAllReplicas(replicas));
+      if (shard < routedCount && nodeIds.size() > replicas.size()) {
+        // The operator may have copied the shard's files to any node, so all report their logs.
+        Placement everywhere = Placement.newBuilder().addAllReplicas(nodeIds).build();
+        next.setShards(shard, Layouts.setTarget(everywhere, replicas, layout.getGeneration()));
+      }
       if (shard == routedCount) {
         next.setIsPendingShardRecovering(false);
       }

@@ -18,9 +18,10 @@ final class VoterPlanner {
     Set<Integer> logVoters = observation.rootVoters();
     List<Integer> voters = layout.getVotersList();
     List<Integer> missingIds = voters.stream().filter(id -> !logVoters.contains(id)).toList();
-    // Beside a demoted voter, the log can drop another one only once its replacement votes.
-    boolean mayAddReplacement = !missingIds.isEmpty() && voters.size() < layout.getReplicaCount();
-    if (!(voters.containsAll(logVoters) || mayAddReplacement)
+    // Beside a demoted voter, the log can drop another one only once a replacement votes.
+    boolean needsReplacement =
+        !missingIds.isEmpty() && voters.size() - missingIds.size() < layout.getReplicaCount() - 1;
+    if (!(voters.containsAll(logVoters) || needsReplacement)
         || !missingIds.stream().allMatch(pool::isSilent)) {
       // The log has not followed the last step. It never includes a silent node, which is demoted.
       return voters;

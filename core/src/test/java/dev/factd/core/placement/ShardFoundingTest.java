@@ -3,6 +3,7 @@ package dev.factd.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,20 @@ class ShardFoundingTest {
   private static ClusterLayout forceFirstNode(ClusterLayout layout, Integer... acceptedShards) {
     return ShardFounding.acceptLoss(
         MembershipChanges.dropLostNodes(layout, Set.of(0), List.of(0)), List.of(acceptedShards));
+  }
+
+  @Test
+  void everySurvivorReportsItsFilesOfAShardWhoseLossIsAccepted() {
+    ClusterLayout.Builder layout = createLayout();
+    layout.addNodesBuilder().setId(5);
+    layout.addNodesBuilder().setId(6);
+    ClusterLayout recovered =
+        MembershipChanges.dropLostNodes(layout.build(), Set.of(0, 1, 5, 6), List.of(0, 1));
+
+    Placement placement = ShardFounding.acceptLoss(recovered, List.of(1)).getShards(1);
+
+    assertThat(placement.getReplicasList()).containsExactly(0, 1, 5, 6);
+    assertThat(placement.getTargetList()).containsExactly(0, 1, 5);
   }
 
   @Test

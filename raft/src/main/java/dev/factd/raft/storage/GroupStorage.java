@@ -111,6 +111,11 @@ public record GroupStorage(
     }
   }
 
+  /** Returns whether {@link #quarantineGroup} has ever moved files of the group. */
+  public static boolean hasQuarantinedCopy(Path dataDirectory, int groupId) {
+    return Files.exists(resolveGroup(dataDirectory, "orphaned", groupId));
+  }
+
   /** Returns the ids of the groups in the {@code groups} subdirectory of {@code dataDirectory}. */
   public static List<Integer> listGroupIds(Path dataDirectory) throws IOException {
     Path directory = dataDirectory.resolve("groups");

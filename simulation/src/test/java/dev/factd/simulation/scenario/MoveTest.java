@@ -16,6 +16,7 @@ import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,12 +118,7 @@ class MoveTest {
         context.cluster.crashNode(nodeId);
         context.runFor(15_000);
       }
-      ChangeMembershipRequest replacement =
-          ChangeMembershipRequest.newBuilder()
-              .setRemove(replacedId)
-              .setAdd(ClusterSettings.createNodeInfo(5))
-              .build();
-      var _ = context.getApi(0).changeMembership(replacement);
+      var _ = context.getApi(0).changeMembership(createReplacement(replacedId, 5));
       context.waitUntil(() -> consensus.getSavedLayout(0).getVotersList().contains(5));
 
       context.cluster.crashNode(5);
@@ -131,6 +127,29 @@ class MoveTest {
       assertThat(context.writeChange(Writer.createPut("rate", 2)).getVersion()).isPositive();
       context.cluster.startNode(5);
       context.waitUntil(() -> Layouts.isFormerNode(consensus.getSavedLayout(0), replacedId));
+    }
+  }
+
+  /** The log keeps the replaced voter 4, because the layout's voters 3 and 5 are both absent. */
+  @Test
+  void newVoterThatIsLostBesideTwoDeadOnesCanBeReplaced() {
+    try (TestCluster context = TestCluster.startWithSpareNodes(1, 5, 2)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      context.waitUntilReady(0);
+      for (int nodeId : List.of(3, 4)) {
+        context.cluster.crashNode(nodeId);
+        context.runFor(15_000);
+      }
+      var _ = context.getApi(0).changeMembership(createReplacement(4, 5));
+      context.waitUntil(() -> consensus.getSavedLayout(0).getVotersList().contains(5));
+      context.cluster.crashNode(5);
+      context.runFor(10_000);
+      assertThat(consensus.getCommittedMembers(ROOT_GROUP).voters()).containsExactly(0, 1, 2, 4);
+
+      var _ = context.getApi(0).changeMembership(createReplacement(5, 6));
+
+      context.waitUntil(() -> consensus.getSavedLayout(0).getRemovedNodesCount() == 2);
+      assertThat(consensus.getCommittedMembers(ROOT_GROUP).voters()).containsExactly(0, 1, 2, 6);
     }
   }
 
@@ -170,9 +189,13 @@ class MoveTest {
   }
 
   private static ChangeMembershipRequest createReplacement() {
+    return createReplacement(SOURCE, DESTINATION);
+  }
+
+  private static ChangeMembershipRequest createReplacement(int oldId, int newId) {
     return ChangeMembershipRequest.newBuilder()
-        .setRemove(SOURCE)
-        .setAdd(ClusterSettings.createNodeInfo(DESTINATION))
+        .setRemove(oldId)
+        .setAdd(ClusterSettings.createNodeInfo(newId))
         .build();
   }
 

@@ -114,11 +114,15 @@ final class TestCluster implements AutoCloseable {
 
   /** Starts {@code replicaCount} nodes with one shard, and one spare node. */
   static TestCluster startWithSpareNode(long seed, int replicaCount) {
+    return startWithSpareNodes(seed, replicaCount, 1);
+  }
+
+  static TestCluster startWithSpareNodes(long seed, int replicaCount, int spareNodeCount) {
     return new TestCluster(
         seed,
         new ClusterSettings(
             replicaCount,
-            1,
+            spareNodeCount,
             replicaCount,
             1,
             1,
