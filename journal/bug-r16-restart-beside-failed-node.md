@@ -3,7 +3,7 @@
 **Found by.** the developers (models), when they designed the rejoin rule.
 
 **Symptom.** Node C fails, and node B restarts before C has been demoted. The group waits for C, although A and B run on intact disks. Likewise, a wiped node waits for an
-operator if the others have no majority.
+operator if all the others have restarted.
 
 **No fix is possible.** Compare two histories. In the first, B's disk is current. In the second, B and C committed a write while A was cut off, C failed, and B started
 on a copy of its disk from before that write. A and B have the same disks and get the same messages in both. If they continue in the first, they lose an acknowledged write in the

@@ -9,7 +9,7 @@
 Only a separate initialization step, such as PostgreSQL's `initdb`, separates them. That would break every documented way to start a cluster, and is not built. A node that is started
 with `--address` in place of `--nodes` never founds a cluster.
 
-The other half, a [wiped node that was removed](bug-r5-wiped-removed-node.md), is fixed.
+The other half is a [wiped node that was removed](bug-r5-wiped-removed-node.md).
 
 **Cost.** None, because nothing has changed.
 

@@ -17,6 +17,7 @@
  *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
  *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
  *   REMOVED      node 3 has replaced node 2 while node 0 was cut off; node 2 starts on an empty disk
+ *   SENDER_BARRIER  with REMOVED: a rule that the product lacks; see journal/bug-r5-wiped-removed-node.md
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -187,7 +188,7 @@ inline receive_layout() {
   :: !HAS(without_layout, other) ->
 #elif defined(REMOVED)
   :: HAS(joined, other) &&
-#ifndef NO_SENDER_BARRIER
+#ifdef SENDER_BARRIER
      (IS_QUORUM(responders, last_entry[other]) || IS_IN_EVERY_QUORUM(other)) &&
 #endif
      (node != 2 || !best) ->

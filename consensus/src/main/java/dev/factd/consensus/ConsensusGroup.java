@@ -28,9 +28,6 @@ public interface ConsensusGroup {
   /** Returns the last index, of any entry or snapshot, that was handed to the state machine. */
   long getAppliedIndex();
 
-  /** Returns whether the last configuration in the log has no quorum without this replica. */
-  boolean isInEveryQuorum();
-
   /** Returns what recovery waits for, or an empty string if the replica has caught up. */
   String describeRecovery();
 

@@ -160,12 +160,6 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   @Override
-  public boolean isInEveryQuorum() {
-    Replica openReplica = replica;
-    return openReplica != null && openReplica.isInEveryQuorum();
-  }
-
-  @Override
   public long getAppliedIndex() {
     Replica openReplica = replica;
     return openReplica == null ? 0 : openReplica.getAppliedIndex();

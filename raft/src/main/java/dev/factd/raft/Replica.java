@@ -51,7 +51,6 @@ final class Replica {
   private final ElectionTrigger elections;
   private final LogCompactor compactor;
   private final RequestHandler requests;
-  private volatile boolean isInEveryQuorum;
 
   /** Opens and verifies the files. See {@link Applier} for {@code epochStarter}. */
   Replica(
@@ -220,11 +219,6 @@ final class Replica {
         : ConsensusGroup.RECOVERING;
   }
 
-  /** Returns the state as of the last tick. Any thread may call it. */
-  boolean isInEveryQuorum() {
-    return isInEveryQuorum;
-  }
-
   /** Any thread may call it. */
   long getAppliedIndex() {
     return delivery.getReportedIndex();
@@ -251,8 +245,6 @@ final class Replica {
     leadership.learners.onTick();
     rejoin.onTick();
     elections.onTick();
-    isInEveryQuorum =
-        Peers.toMembership(node.readConfiguration()).isInEveryQuorum(context.nodeId());
     snapshotter.saveEarlyIfDue(node);
   }
 

@@ -38,9 +38,4 @@ public record Membership(Members members, List<Integer> previousVoters) {
     previousVoters.forEach(learners::remove);
     return new Members(previousVoters, List.copyOf(learners));
   }
-
-  /** Returns whether the other voters can neither elect a leader nor commit an entry. */
-  public boolean isInEveryQuorum(int nodeId) {
-    return listVoterSets().stream().anyMatch(ids -> ids.contains(nodeId) && ids.size() <= 2);
-  }
 }

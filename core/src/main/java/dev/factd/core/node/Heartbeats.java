@@ -80,13 +80,7 @@ final class Heartbeats {
   private void exchangeLayout(int senderId, Heartbeat heartbeat) {
     ClusterLayout layout = member.getLayout();
     if (LayoutExchange.shouldSendLayout(layout, member.hasJoined(), heartbeat)) {
-      if (LayoutExchange.needsCurrentLayout(heartbeat)
-          && !member.root.getGroup().isInEveryQuorum()) {
-        // The other voters may have removed the sender while this node was cut off.
-        member.getBarrier().await(() -> router.sendLayout(senderId), _ -> {});
-      } else {
-        router.sendLayout(senderId);
-      }
+      router.sendLayout(senderId);
     } else if (!member.hasJoined() && heartbeat.getLayoutGeneration() > layout.getGeneration()) {
       // This asks for the layout of a sender that this node's layout may lack.
       router.sendMessage(senderId, createMessage());

@@ -10,10 +10,9 @@ import java.util.TreeSet;
 /**
  * Decides which layout a node gets before it has joined. Runs on the node loop.
  *
- * <p>A node with a new data directory does not know whether it was removed, or which nodes a
- * recovery has dropped. It could complete the quorum of former voters. So it opens no replica until
- * a node that has joined since its own start sends it a current layout, or until all founding nodes
- * are new too.
+ * <p>A node with a new data directory does not know which nodes a recovery has dropped. It would
+ * complete their quorum if they started again. So it opens no replica until a node that has passed
+ * a barrier since its own start sends it a layout, or until all founding nodes are new too.
  */
 final class LayoutExchange {
   private final NodeConfig config;
@@ -55,17 +54,12 @@ final class LayoutExchange {
             : hasJoined || heartbeat.getAcceptsUnconfirmedLayout());
   }
 
-  /** Returns whether the layout admits the sender of {@code heartbeat} without an operator. */
-  static boolean needsCurrentLayout(Heartbeat heartbeat) {
-    return !heartbeat.getHasCommittedLayout() && !heartbeat.getAcceptsUnconfirmedLayout();
-  }
-
   /** Describes why the root replica is not open. */
   String describeWait() {
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "
           + nodeIdsWithData
-          + " have restarted or have no majority, so none can confirm the members; unless this node was removed, or --force-members has dropped them, start this node with --trust-disk";
+          + " have restarted, so none can confirm that they are still members; unless --force-members has dropped them, start this node with --trust-disk";
     }
     return config.initialNodes().isEmpty()
         ? "waiting for 'factd node add'"

@@ -173,11 +173,6 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
-  public boolean isInEveryQuorum() {
-    return getMembership().isInEveryQuorum(nodeId);
-  }
-
-  @Override
   public long getAppliedIndex() {
     return applier.getPosition().index();
   }

@@ -238,22 +238,17 @@ class DemotionTest {
     }
   }
 
-  /** Node 0 cannot rule out that it was cut off while the others removed node 2. */
+  /** Node 0 cannot tell this from a partition during which the others have removed node 2. */
   @SeededTest
-  void wipedNodeNeedsTheFlagIfTheOthersHaveNoMajority(long seed) {
+  void wipedNodeRejoinsWhileAnotherRestarts(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
       long version = putRate(context);
       context.cluster.crashNode(1);
       context.restartWithDisk(2, new Disk());
-      context.cluster.startNode(1);
-      context.runFor(15_000);
-      assertThat(getStatus(context, 2).getRoot().getRecoveryDetail())
-          .contains("start this node with --trust-disk");
-
-      context.cluster.crashNode(2);
-      context.cluster.startNode(2, true);
 
       startAndWaitUntilReady(context, 0, 1, 2);
+
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
   }

@@ -1,5 +1,10 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import dev.factd.testsupport.OpenBugException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
@@ -112,30 +117,29 @@ class VoterChangeTest {
     }
   }
 
-  /** Node 0 misses the whole replacement, and node 1 forgets it. Only node 3 has the write. */
-  @SeededTest
-  void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode(long seed) {
-    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
-      SimulatedConsensus consensus = context.cluster.getConsensus();
-      List.of(0, 1, 2).forEach(context::waitUntilReady);
-      Disk oldDisk = consensus.copyDisk(1);
-      context.network.dropMessages(matchNode(0));
-      WriteRequest write = context.createWrite(Writer.createPut("rate", 1));
-      long version = context.callWithRetries(api -> api.write(write)).getVersion();
-      replaceNode(context, 2);
-      context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
-      context.runFor(5_000);
+  /** Node 0 misses the whole replacement, and node 1 forgets it. */
+  @Test
+  @ExpectedToFail(
+      value = "a node that was cut off admits a removed node as a voter that has lost its disk",
+      withExceptions = OpenBugException.class)
+  void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode() {
+    // It is not closed, because the former voters could then break the invariants of the simulation.
+    TestCluster context = TestCluster.startWithSpareNode(1, 3);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    List.of(0, 1, 2).forEach(context::waitUntilReady);
+    Disk oldDisk = consensus.copyDisk(1);
+    context.network.dropMessages(matchNode(0));
+    replaceNode(context, 2);
+    context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
+    context.runFor(5_000);
 
-      context.network.dropMessages(matchNode(3));
-      context.restartWithDisk(1, oldDisk);
-      context.restartWithDisk(2, new Disk());
-      context.runFor(10_000);
+    context.network.dropMessages(matchNode(3));
+    context.restartWithDisk(1, oldDisk);
+    context.restartWithDisk(2, new Disk());
+    boolean isAdmitted =
+        context.scheduler.runUntil(() -> context.getReplica(2, ROOT_GROUP) != null, 10 * SECOND);
 
-      assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
-      assertThat(context.getStatus(2).getRoot().getRecoveryDetail()).contains("was removed");
-      context.healNetwork();
-      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
-    }
+    assertBugIsFixed(() -> assertThat(isAdmitted).isFalse());
   }
 
   private static void replaceNode(TestCluster context, int nodeId) {
