@@ -1,13 +1,10 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
-import dev.factd.testsupport.OpenBugException;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -18,11 +15,14 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during and after the replacement of a voter. */
 class VoterChangeTest {
@@ -123,7 +123,8 @@ class VoterChangeTest {
       value = "a node that was cut off admits a removed node as a voter that has lost its disk",
       withExceptions = OpenBugException.class)
   void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode() {
-    // It is not closed, because the former voters could then break the invariants of the simulation.
+    // It is not closed, because the former voters could then break the invariants of the
+    // simulation.
     TestCluster context = TestCluster.startWithSpareNode(1, 3);
     SimulatedConsensus consensus = context.cluster.getConsensus();
     List.of(0, 1, 2).forEach(context::waitUntilReady);
