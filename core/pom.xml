@@ -34,6 +34,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava-testlib</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-test-support</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import static dev.factd.core.root.TestEvidence.changeKey;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +9,7 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.TestEvidence;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
+import dev.factd.testsupport.OpenBugException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,8 @@ import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks that skip entries of a closure agree with a check of every entry. */
 class StalenessCheckTest {
@@ -117,6 +121,30 @@ class StalenessCheckTest {
     store.startEpoch(0, 1_000_000);
 
     assertThat(store.findCurrent(FACT_HASH, key)).isNull();
+  }
+
+  /** Release 0.3.0 issued the revisions of lost root entries again. */
+  @Test
+  @ExpectedToFail(
+      value = "a commit counts as validated against every definition up to its revision",
+      withExceptions = OpenBugException.class)
+  void invalidationWithAReusedRevisionMakesTheFactStale() {
+    EvidenceTable evidence = new EvidenceTable();
+    RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
+    Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
+    Closure closure = readClosure(evidence, List.of(FACT_HASH));
+    long lostRevision = 200;
+    FactRecord record =
+        encoder.commit(
+            encoder.create(FACT_HASH, definition, 0),
+            new RecordEncoder.Commit(
+                1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of()));
+    FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
+    assertThat(store.isCurrent(record)).isTrue();
+
+    changeKey(evidence, FACT_HASH);
+
+    assertBugIsFixed(() -> assertThat(store.isCurrent(record)).isFalse());
   }
 
   private static Closure readClosure(EvidenceTable evidence, List<Long> hashes) {
