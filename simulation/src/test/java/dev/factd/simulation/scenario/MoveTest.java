@@ -140,6 +140,14 @@ class MoveTest {
         context.cluster.crashNode(nodeId);
         context.runFor(15_000);
       }
+      var _ =
+          context
+              .getApi(0)
+              .changeMembership(createReplacement(4, 5).toBuilder().clearRemove().build());
+      context.waitUntilReady(5);
+      // Node 5 stays ready, but does not count as caught up.
+      context.network.dropMessages(matchNode(5, ROOT_GROUP));
+      context.runFor(1_000);
       var _ = context.getApi(0).changeMembership(createReplacement(4, 5));
       context.waitUntil(() -> consensus.getSavedLayout(0).getVotersList().contains(5));
       context.cluster.crashNode(5);
