@@ -8,8 +8,8 @@
 caused another election, whose first entry the learners applied. The epoch's snapshot then had the earlier term, and SOFAJRaft refused it there as stale. A difference
 above 100 ms started a second epoch, which hid the fault.
 
-**Fix.** The snapshot has the term of the replica's last entry if that is higher, read after the replica has stopped. Skipping an epoch whose term has ended would
-leave the same race between that check and the stop.
+**Fix.** A replica skips an epoch whose term has ended, and the next leader starts one. The first fix gave the snapshot the later term instead, which caused
+[another fault](bug-t2-operator-7-two-epochs.md).
 
 **Cost.** None.
 

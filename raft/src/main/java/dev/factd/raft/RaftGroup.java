@@ -51,7 +51,7 @@ final class RaftGroup implements ConsensusGroup {
           predecessor.join();
           try {
             Replica openReplica =
-                new Replica(replicaContext, definition, replicaThread, this::startEpoch);
+                new Replica(replicaContext, definition, replicaThread, this::requestEpoch);
             replica = openReplica;
             openReplica.start(isDiskCurrent);
           } catch (IOException | InterruptedException e) {
@@ -61,29 +61,51 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   /**
-   * Closes the replica, saves its state as the snapshot at index {@code epoch}, and opens it again.
-   * Runs on the state machine's executor.
+   * Starts {@code epoch} unless its term has ended. The next leader then starts a later one, which
+   * no snapshot of this one may supersede. Call it once the state machine has applied the log.
    */
-  private synchronized void startEpoch(long epoch) {
-    Replica leader = replica;
-    if (termination != null || leader == null) {
+  private void requestEpoch(long epoch) {
+    // Only the group thread accepts entries, so none arrives between this check and the stop.
+    runOnReplica(
+        leader -> {
+          if (leader.readTerm() == epoch) {
+            startEpoch(leader, epoch);
+          }
+        });
+  }
+
+  /** Closes the replica, saves its state as the snapshot at index {@code epoch}, and opens it. */
+  private synchronized void startEpoch(Replica leader, long epoch) {
+    if (termination != null) {
       return;
     }
     LOG.warn("Group {} starts the recovery epoch {}", definition.groupId(), epoch);
-    definition.stateMachine().startEpoch(epoch);
-    StateMachine.Snapshot state = definition.stateMachine().captureSnapshot();
     replica = null;
-    CompletableFuture<Void> saving =
-        thread.stop(
-            () -> {
-              try (state) {
-                leader.closeWithEpochSnapshot(epoch, state);
-              } catch (IOException | InterruptedException e) {
-                throw new CompletionException(e);
-              }
-            });
+    CompletableFuture<Void> saving = thread.stop(() -> closeWithEpoch(leader, epoch));
     thread = new GroupThread(definition.groupId(), context.fatalErrorHandler());
     openReplica(saving, context.withoutOverride(), true);
+  }
+
+  private void closeWithEpoch(Replica leader, long epoch) {
+    try (StateMachine.Snapshot state =
+        CompletableFuture.supplyAsync(() -> captureEpoch(epoch), definition.executor()).join()) {
+      if (state == null) {
+        leader.close();
+      } else {
+        leader.closeWithEpochSnapshot(epoch, state);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  /** Returns null if the group has stopped meanwhile. Runs on the state machine's executor. */
+  private synchronized StateMachine.@Nullable Snapshot captureEpoch(long epoch) {
+    if (termination != null) {
+      return null;
+    }
+    definition.stateMachine().startEpoch(epoch);
+    return definition.stateMachine().captureSnapshot();
   }
 
   /** Stops the replica without blocking. Only the first call has an effect. */

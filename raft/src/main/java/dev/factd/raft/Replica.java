@@ -137,22 +137,20 @@ final class Replica {
     storage.log().shutdown();
   }
 
-  /**
-   * Closes the replica, and makes {@code state} the snapshot that starts {@code epoch}. A later
-   * term may have committed its first entry while the state machine was busy. The snapshot then has
-   * that term, because a replica that has applied the entry refuses one of an earlier term as
-   * stale.
-   */
+  /** Closes the replica, and makes {@code state} the snapshot that starts {@code epoch}. */
   void closeWithEpochSnapshot(long epoch, StateMachine.Snapshot state)
       throws IOException, InterruptedException {
     close();
-    long term = Math.max(epoch, storage.log().getLastAppendedTerm());
     storage
         .snapshots()
         .saveSnapshot(
             Peers.toSnapshotMeta(
-                new LogPosition(term, epoch), Peers.toMembership(node.readConfiguration())),
+                new LogPosition(epoch, epoch), Peers.toMembership(node.readConfiguration())),
             state::writeTo);
+  }
+
+  long readTerm() {
+    return node.readState().term();
   }
 
   void handleFrame(int senderId, Frame frame) {

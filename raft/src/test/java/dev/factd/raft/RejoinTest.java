@@ -10,12 +10,14 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -244,6 +246,62 @@ class RejoinTest {
       }
 
       cluster.commitValues(1, 100);
+
+      cluster.waitForConvergence();
+    }
+  }
+
+  /** Two leaders commit their first entries while no state machine has replayed the log. */
+  @Test
+  void epochOfAnEndedTermDoesNotSupersedeThatOfTheNextLeader() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      List<Integer> nodeIds = List.of(0, 1, 2);
+      cluster.startVoters();
+      cluster.commitValues(10, 100);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1, 2);
+      cluster.settings =
+          cluster.settings.withOverride(
+              new RecoveryOverride(false, Set.copyOf(nodeIds), CLOCK_MICROS));
+      cluster.frameInterceptor = _ -> {};
+      cluster.startVoters();
+      CompletableFuture<Void> replay = new CompletableFuture<>();
+      nodeIds.forEach(nodeId -> cluster.getNode(nodeId).node().executor.execute(replay::join));
+      // A leader sends a commit notice when it queues its epoch.
+      Set<Integer> leaderIds = ConcurrentHashMap.newKeySet();
+      cluster.frameInterceptor =
+          frame -> {
+            if (frame.getMessage() instanceof CommitNotice) {
+              leaderIds.add(frame.senderId());
+            }
+            frame.deliver();
+          };
+      try {
+        await().until(() -> !leaderIds.isEmpty());
+        int secondLeaderId = (leaderIds.iterator().next() + 1) % 3;
+        await()
+            .until(
+                () -> {
+                  nodeIds.forEach(
+                      id ->
+                          cluster.getNode(id).group().transferLeadership(List.of(secondLeaderId)));
+                  return leaderIds.contains(secondLeaderId);
+                });
+        await()
+            .until(
+                () ->
+                    nodeIds.stream()
+                            .map(id -> cluster.getNode(id).group().getAppliedIndex())
+                            .distinct()
+                            .count()
+                        == 1);
+        cluster.isolateNode(secondLeaderId);
+      } finally {
+        replay.complete(null);
+      }
+
+      cluster.commitValues(1, 100);
+      cluster.healNetwork();
 
       cluster.waitForConvergence();
     }

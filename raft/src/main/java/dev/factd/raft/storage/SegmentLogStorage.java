@@ -61,7 +61,6 @@ public final class SegmentLogStorage implements LogStorage {
 
   private volatile long firstIndex;
   private volatile long lastIndex;
-  private volatile long lastAppendedTerm;
 
   /** Opens and verifies the log in {@code directory}, or creates it, and drops a torn tail. */
   SegmentLogStorage(Disk disk, Path directory, long segmentBytes) throws IOException {
@@ -179,14 +178,8 @@ public final class SegmentLogStorage implements LogStorage {
               getLastSegment().appendEntries(entries, writeBuffer);
               entries.forEach(cache::addEntry);
               lastIndex = getLastSegment().getNextIndex() - 1;
-              lastAppendedTerm = entries.getLast().getId().getTerm();
             });
     return isAppended ? entries.size() : 0;
-  }
-
-  /** Returns 0 until an entry is appended. It also works after {@link #shutdown}. */
-  public long getLastAppendedTerm() {
-    return lastAppendedTerm;
   }
 
   /**
