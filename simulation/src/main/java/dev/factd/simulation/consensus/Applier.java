@@ -118,15 +118,17 @@ final class Applier {
 
   /**
    * Starts {@code epoch} in the state machine, and saves its state as the snapshot at that index.
-   * This applier then stops, and {@code reopener} runs.
+   * This applier then stops, and {@code reopener} runs. Does nothing once that term has ended.
    */
   void startEpoch(long epoch, Runnable reopener) {
     queueCall(
         () -> {
+          if (log.term != epoch) {
+            return;
+          }
           stateMachine.startEpoch(epoch);
           ByteString state = writeSnapshot(stateMachine.captureSnapshot());
-          LogPosition epochPosition =
-              new LogPosition(Math.max(epoch, log.getLastPosition().term()), epoch);
+          LogPosition epochPosition = new LogPosition(epoch, epoch);
           log.putSnapshot(new RaftLog.Snapshot(epochPosition, log.getLastMembership(), state));
           stop();
           reopener.run();
