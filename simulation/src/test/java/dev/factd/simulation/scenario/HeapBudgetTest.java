@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,11 +17,14 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
@@ -32,11 +36,7 @@ class HeapBudgetTest {
     try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
       context.putEvidence("rate", 1);
       List<String> keys = defineQuotes(context, 4 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
-      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
-      worker.setCapacity(keys.size());
-      worker.startCommits(Stream.generate(worker::takeJob).limit(keys.size()).toList());
-      context.runFor(500);
-      worker.close();
+      commitAll(context, keys.size());
       setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
@@ -53,6 +53,30 @@ class HeapBudgetTest {
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
       assertThat(getLeaderStatus(context).getIsScanning()).isFalse();
       assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Tasks that cannot finish keep their share of the limit",
+      withExceptions = OpenBugException.class)
+  void factIsRepairedWhileFailedFactsFillTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      Program failing =
+          new Program(
+              TestCluster.FUNCTION, List.of(new Program.FailIf(Key.ofEvidence("cost"), 7)), 10, 0);
+      context.putEvidence("cost", 7);
+      context.defineQuote();
+      context.startWorker();
+      IntStream.range(0, MAX_TASK_COUNT).forEach(index -> context.defineFact("f" + index, failing));
+      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      assertThat(context.collectNotices("quote")).hasSize(1);
+
+      context.putEvidence("rate", 2);
+      context.runFor(3_000);
+
+      int noticeCount = context.collectNotices("quote").size();
+      assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(2));
     }
   }
 
@@ -119,6 +143,15 @@ class HeapBudgetTest {
       context.waitUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
       assertThat(responses).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(11);
     }
+  }
+
+  /** Commits the stale facts with a worker that then leaves. */
+  private static void commitAll(TestCluster context, int factCount) {
+    ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+    worker.setCapacity(factCount);
+    worker.startCommits(Stream.generate(worker::takeJob).limit(factCount).toList());
+    context.runFor(500);
+    worker.close();
   }
 
   /** Pads the result with leading zeros, which keeps its number. */

@@ -96,19 +96,7 @@ class StarvationTest {
   @Test
   void everyQuoteCommitsUnderManyRatesThatOverloadTheWorker() {
     try (TestCluster context = new TestCluster(1, 3)) {
-      List<String> rates = createKeys("rate/", 50);
-      List<String> costs = createKeys("cost/", 300);
-      List<String> quotes = createKeys("quote/", 1_500);
-      for (int index = 0; index < costs.size(); index++) {
-        defineFact(context, costs.get(index), 200, Key.ofEvidence(rates.get(index % rates.size())));
-      }
-      for (int index = 0; index < quotes.size(); index++) {
-        defineFact(context, quotes.get(index), 200, Key.ofFact(costs.get(index % costs.size())));
-      }
-      startRepairs(context, quotes);
-
-      ChurnResult result =
-          runChurn(context, 60, quotes, index -> List.of(rates.get(index % rates.size())));
+      ChurnResult result = runBacklog(context, 60, 50, 300, 1_500);
 
       assertThat(result.longestGapMillis).isLessThan(45_000);
     }
@@ -118,19 +106,7 @@ class StarvationTest {
   @Test
   void lastingBacklogHoldsNoWriteForMoreThanEightSeconds() {
     try (TestCluster context = new TestCluster(1, 3)) {
-      List<String> rates = createKeys("rate/", 10);
-      List<String> costs = createKeys("cost/", 500);
-      List<String> quotes = createKeys("quote/", 4_700);
-      for (int index = 0; index < costs.size(); index++) {
-        defineFact(context, costs.get(index), 200, Key.ofEvidence(rates.get(index % rates.size())));
-      }
-      for (int index = 0; index < quotes.size(); index++) {
-        defineFact(context, quotes.get(index), 200, Key.ofFact(costs.get(index % costs.size())));
-      }
-      startRepairs(context, quotes);
-
-      ChurnResult result =
-          runChurn(context, 80, quotes, index -> List.of(rates.get(index % rates.size())));
+      ChurnResult result = runBacklog(context, 80, 10, 500, 4_700);
 
       assertThat(result.holdMillis.getMax()).isLessThan(8_100);
       assertThat(result.longestGapMillis).isLessThan(70_000);
@@ -328,6 +304,20 @@ class StarvationTest {
 
       assertThat(context.collectNotices("risk")).isNotEmpty();
     }
+  }
+
+  /** Each quote reads a cost, which reads one of the rates. The rates change in turn. */
+  private static ChurnResult runBacklog(
+      TestCluster context, int seconds, int rateCount, int costCount, int quoteCount) {
+    for (int index = 0; index < costCount; index++) {
+      defineFact(context, "cost/" + index, 200, Key.ofEvidence("rate/" + index % rateCount));
+    }
+    List<String> quotes = createKeys("quote/", quoteCount);
+    for (int index = 0; index < quoteCount; index++) {
+      defineFact(context, quotes.get(index), 200, Key.ofFact("cost/" + index % costCount));
+    }
+    startRepairs(context, quotes);
+    return runChurn(context, seconds, quotes, index -> List.of("rate/" + index % rateCount));
   }
 
   private static LeaderStatus getLeaderStatus(TestCluster context) {
