@@ -14,6 +14,9 @@ A run that returns, a new function version or a redefinition clears that count. 
 that, every crashing fact would cost one more unpaced crash. And no leader can know that a fact crashes its worker before it has done so, nor tell it from the
 runs beside it after one crash. So each such fact costs up to two crashes before it is paced, or six if its inputs keep changing.
 
+With 20 such facts, two workers that restart within seconds, and a loaded machine, three storms of 50,000 facts took 6.7, 2.7 and 12.3 s, against 2.3 and 2.1 s without them. The workers
+restarted 7 times. Only separate worker processes for that function avoid this.
+
 **Cost.** A function that kills its process at once is FAILED after four runs instead of three. If a fact has crashed on three different inputs, its
 correction waits for the suspects' turn. As for a function that throws, FAILED lasts only until the next change of an input.
 

@@ -11,6 +11,6 @@ scanning meanwhile, so sweeps, waits and listings do not rely on the tasks. The 
 **Option not taken.** Reserving heap for every defined fact would refuse graphs that never go stale all at once, and would not help data that is already stored.
 
 **Cost.** The default backlog of defines is half as large. Past the limit, waits and sweeps pause and the stale count is too low. If failed facts, or facts without a worker, fill the
-limit, other facts of that node are repaired only when they are looked up.
+limit, other facts of that node are repaired only when they are looked up: `factIsRepairedWhileFailedFactsFillTheLimit` is expected to fail.
 
 **Test.** `HeapBudgetTest.staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.
