@@ -8,4 +8,6 @@
 
 **Fix.** A put refuses a null `value` or `value_base64`, unless it has the other. A second tester (a model) found that the first fix missed the latter.
 
+**Cost.** A client that sends null for an empty value must send `""`.
+
 **Test.** `HttpFramingTest.refusesANullOrMissingValue`.

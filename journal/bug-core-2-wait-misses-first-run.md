@@ -8,4 +8,6 @@
 
 **Fix.** `RunHistory` has both; see [N79](bug-n79-parked-dependent.md).
 
+**Cost.** That of N79's run history, in the leader's memory.
+
 **Test.** `WaitCoverageTest.waitCoversFirstRunThatReadTheOldValue`.

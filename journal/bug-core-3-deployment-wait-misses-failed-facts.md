@@ -8,4 +8,6 @@
 
 **Fix.** Every wait uses [`DependencyMatcher`](bug-n78-deployment-forgets-failed-dependents.md).
 
+**Cost.** A wait for a function version reads the record of each unfinished repair once.
+
 **Test.** `WaitCoverageTest.waitForFunctionVersionCoversFactThatFailedThroughThatFunction`.

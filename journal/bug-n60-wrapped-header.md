@@ -9,4 +9,6 @@
 **Fix.** A candidate is the CSV record that starts on a line, and no line inside a quoted cell is one. Parsing the whole file as records was rejected,
 because a title may have a stray quotation mark.
 
+**Cost.** None for a valid file.
+
 **Test.** `AmbiguousFileTest.readsWrappedHeadersAndTitles`.

@@ -9,6 +9,8 @@
 **Fix.** A quoted cell is refused if its lines would each have the row's cell count. `--quotes none` and `--quotes strict` settle it. In a
 comma-separated file of two columns, any text with a comma in its last line has that form, so only ditto marks count there.
 
+**Cost.** A valid cell of that form needs `--quotes strict`.
+
 **Test.** `AmbiguousFileTest.refusesStrayQuotationMarksThatMergeRows`.
 
 **What a second tester (a model) found.** A short row, a section title between the marks, or marks in the key column still merged rows. Only the first

@@ -8,4 +8,6 @@
 
 **Fix.** A test signature must verify before a key is used. The node's clients read a copy of the last valid authorities in its scratch directory.
 
+**Cost.** One signature for each load, and one file in the scratch directory.
+
 **Test.** `CredentialFilesTest.aNodeRefusesACertificateWithAnotherKey` and `theNodesOwnClientsKeepTheLastValidAuthorities`.

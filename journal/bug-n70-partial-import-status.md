@@ -8,4 +8,6 @@
 
 **Fix.** Once any batch has been written, or may have been, every failure but a conflict exits with 4.
 
+**Cost.** Scripts see status 4 where they saw 3.
+
 **Test.** `InterruptedCommandTest.partialImportDoesNotReportThatNothingChanged`.

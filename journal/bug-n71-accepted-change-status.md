@@ -8,4 +8,6 @@
 
 **Fix.** The wait goes on through an outage. Any other failure after the change was accepted says so, and exits with 1.
 
+**Cost.** The command keeps waiting during an outage, until it is interrupted.
+
 **Test.** `InterruptedCommandTest.acceptedRemovalOutlastsAnOutageOfTheCluster`.

@@ -8,4 +8,6 @@
 
 **Fix.** All errors go through `ErrorReporter.printFailure`, which also escapes control characters. JSON output now escapes U+007F to U+009F.
 
+**Cost.** Such errors are JSON with `--json`.
+
 **Test.** `MainTest.invalidArgumentGivesAJsonError` and `errorHasNoControlCharacter`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both are repeated until the wait's own deadline, if it has one.
 
+**Cost.** Without `--timeout`, wrong endpoints make the command wait indefinitely. It prints the cause.
+
 **Test.** `InterruptedCommandTest.nodeWaitOutlastsTheDefaultTimeoutOfACall`.

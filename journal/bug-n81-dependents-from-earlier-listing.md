@@ -8,4 +8,6 @@
 
 **Fix.** Every first page discards the candidates. Any set that was collected after the listing began has each fact that matches throughout.
 
+**Cost.** Concurrent listings of one key repeat the search for candidates.
+
 **Test.** `ListingCompletenessTest.listingThatStartsDuringAScanIgnoresTheCandidatesOfAnEarlierOne`.

@@ -8,4 +8,6 @@
 
 **Fix.** [`DependencyMatcher`](bug-n78-deployment-forgets-failed-dependents.md) checks every candidate.
 
+**Cost.** A wait reads the records of up to 1,024 unfinished candidates in each pass.
+
 **Test.** `WaitCoverageTest.formerDependentsNeitherFailNorBlockAWait`.

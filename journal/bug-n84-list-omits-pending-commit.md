@@ -8,4 +8,6 @@
 
 **Fix.** A fact with a pending write stays a candidate.
 
+**Cost.** One hash table probe for each candidate.
+
 **Test.** `ListingCompletenessTest.factWithPendingCommitIsListedAsStaleOrIsValid`.

@@ -8,4 +8,6 @@
 
 **Fix.** The condition requires a shard. The command also [confirms by a listing](bug-n80-until-valid-during-split.md), which such a node refuses.
 
+**Cost.** One listing at the end of the command.
+
 **Test.** `ClusterSummaryTest.nodeWithoutALayoutProvesNoFactValid`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both flags have the fallback value `true`. The recovery flags accept no default.
 
+**Cost.** None.
+
 **Test.** `ServerOptionsTest.aBooleanFlagIsTrueWhateverItsDefault`.

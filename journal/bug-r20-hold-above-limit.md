@@ -8,4 +8,6 @@
 
 **Fix.** The command refuses a duration above `Limits.MAX_HOLD_MILLIS`. The API still takes any limit, because a policy is only an upper bound.
 
+**Cost.** A script that passed a longer duration now fails with status 2.
+
 **Test.** `CommandsTest`, in the test of evidence commands.

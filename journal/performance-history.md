@@ -2,6 +2,30 @@
 
 [Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version.
 
+## Release 0.5.0 against 0.4.0
+
+This is what the bug fixes cost. Release 0.4.0 (`f044397`) and a late build of 0.5.0 (`f0352b7`) ran the first 67 s of `fulwood-small.json`
+alternately, on one machine with 32 vCPUs. Every run converged with no violation and no election. The host wait was 25 / 2 / 61 s for 0.4.0 and
+6 / 3 / 39 s for 0.5.0, so the third pair had a busy host. Times are in ms.
+
+| Measure | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| Recovery, storm 1 | 3,506 / 3,359 / 3,474 | 3,374 / 3,352 / 3,568 |
+| Recovery, storm 2 | 3,342 / 3,333 / 3,411 | 3,361 / 3,328 / 3,409 |
+| Recovery, storm 3 | 3,322 / 3,290 / 3,429 | 3,322 / 3,318 / 3,408 |
+| Recovery, storm 4, during churn | 6,093 / 6,139 / 6,768 | 6,359 / 6,236 / 6,793 |
+| Lookup p99, whole run | 7.9 / 5.0 / 36.9 | 8.2 / 8.1 / 24.6 |
+| Lookup p99, storm 1 | 33 / 16 / 91 | 41 / 10 / 98 |
+| Stale-hit p99, churn | 106 / 103 / 290 | 131 / 143 / 280 |
+| Churn: p99 of write acknowledgements | 997 / 992 / 999 | 992 / 999 / 997 |
+| Churn: longest time without a commit | 11,533 / 10,851 / 12,749 | 11,688 / 11,883 / 13,217 |
+| Initial load, s | 12.2 / 10.8 / 15.1 | 12.5 / 11.6 / 13.9 |
+| Server CPU time, s | 842 / 808 / 962 | 849 / 847 / 965 |
+| Peak resident memory, GB | 13.7 / 13.9 / 14.0 | 13.8 / 13.7 / 13.8 |
+
+Every median of 0.5.0 is inside the range of 0.4.0. In the two quiet pairs, the storm during churn took 2 to 4% longer, stale hits during churn
+24 to 39% longer, and the servers used 1 to 5% more CPU time. Peak rates and faults were not measured again.
+
 ## Release 0.4.0 against 0.3.0
 
 The releases ran alternately on one machine with 32 vCPUs, each with its own `factd bench`, so a difference includes changes to the

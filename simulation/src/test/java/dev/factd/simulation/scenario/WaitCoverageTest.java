@@ -12,6 +12,7 @@ import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -23,10 +24,12 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which facts a wait covers, and which facts are listed as the dependents of a key. */
 class WaitCoverageTest {
@@ -305,6 +308,20 @@ class WaitCoverageTest {
       replaceLeaderWithoutWorker(context);
 
       assertThat(waitForPut(context, "other")).isEqualTo(DONE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A record has the keys of its failed run only if they are few",
+      withExceptions = OpenBugException.class)
+  void factWithManyKeysBlocksNoUnrelatedWaitAfterAnElection() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 100));
+      replaceLeaderWithoutWorker(context);
+
+      RepairProgress progress = waitForPut(context, "other");
+      assertBugIsFixed(() -> assertThat(progress).isEqualTo(DONE));
     }
   }
 
