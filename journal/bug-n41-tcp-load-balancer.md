@@ -9,6 +9,10 @@
 **Fix.** At an address that no member advertises, the Java SDK reconnects after 6 s in which no node has completed a barrier, or in which a
 worker or consumer has reached only a minority. The Python SDK takes a new connection after a failure there, at most once a second.
 
+A later trial on real processes showed that a Java worker or consumer never reconnected: a node counted as reached while its relay kept failing.
+It now counts only while that relay answers.
+
 **Cost.** Through a port forward to a node without a majority, the Java SDK's reconnection turns a pending refusal into an unknown outcome.
 
-**Tests.** `test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off` in `conformance/test_sdk_faults.py`.
+**Tests.** `test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off` in `conformance/test_sdk_faults.py`, and
+`PortForwardTest.consumerReconnectsWhenItsNodeStopsRelaying`.

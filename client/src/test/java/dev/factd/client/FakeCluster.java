@@ -118,6 +118,11 @@ public final class FakeCluster implements AutoCloseable {
     hiddenIds.add(nodeId);
   }
 
+  /** Replaces the node's address in later topologies, as if its own port were a port forward. */
+  void advertiseAddress(int nodeId, String address) {
+    nodes.set(nodeId, nodes.get(nodeId).toBuilder().setClientAddress(address).build());
+  }
+
   public void killNode(int nodeId) throws InterruptedException {
     servers.get(nodeId).shutdownNow().awaitTermination();
   }

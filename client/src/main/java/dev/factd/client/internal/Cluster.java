@@ -426,7 +426,7 @@ public final class Cluster {
   /** Returns whether the nodes that this client reaches seem to be cut off from the others. */
   private boolean isIsolated(boolean needsEveryNode) {
     return (needsEveryNode
-            && 2 * members.stream().filter(NodeConnection::isConnected).count() < members.size())
+            && 2 * members.stream().filter(NodeConnection::isReachable).count() < members.size())
         || members.stream().noneMatch(node -> node.isDirect() && node.getHealth().isResponsive());
   }
 

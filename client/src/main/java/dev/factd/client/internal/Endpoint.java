@@ -36,6 +36,9 @@ final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** An isolated node answers polls at once. After this count, the connection is congested. */
+  private static final int LATE_POLL_TICK_COUNT = 5;
+
   private final Cluster cluster;
   private final ChannelFactory channelFactory;
   private final String address;
@@ -65,6 +68,7 @@ final class Endpoint {
 
   private final TickTimeout isolationTimeout = new TickTimeout();
   private int isolatedTickCount;
+  private int pollTickCount;
 
   /**
    * gRPC waits for ever at the first address of a host name that accepts a connection. So after a
@@ -214,6 +218,7 @@ final class Endpoint {
       return;
     }
     isPolling = true;
+    pollTickCount = 0;
     // Behind a load balancer, one poll can hang while other calls keep the connection alive.
     Duration timeout = Cluster.TICK_INTERVAL.multipliedBy(2L * pollTimeout.getTickCount());
     startCall(
@@ -238,6 +243,9 @@ final class Endpoint {
     if (!isPolling) {
       return;
     }
+    if (++pollTickCount >= LATE_POLL_TICK_COUNT) {
+      isolatedTickCount = 0;
+    }
     boolean isEstablished = requireNonNull(channel).getState(false) == ConnectivityState.READY;
     if (++unansweredTickCount
         > (isEstablished ? pollTimeout.getTickCount() : TickTimeout.MIN_TICK_COUNT)) {
@@ -261,6 +269,11 @@ final class Endpoint {
       isolationTimeout.recordExpiry();
       disconnect(Status.UNAVAILABLE.withDescription("the node reaches no majority"));
     }
+  }
+
+  /** Records that a node has completed a barrier, however late the response was. */
+  void recordBarrier() {
+    isolatedTickCount = 0;
   }
 
   /** Ends the connection and its calls, and connects again after a delay. */

@@ -80,6 +80,11 @@ public final class NodeConnection {
     return route != null && route.isConnectedTo(id);
   }
 
+  /** A relay that fails stays the route until another works. Valid with {@link #maintainRoute}. */
+  boolean isReachable() {
+    return isDirect() || (route != null && silentTickCount < SUSPECT_TICK_COUNT);
+  }
+
   public NodeHealth getHealth() {
     return health;
   }
@@ -277,10 +282,14 @@ public final class NodeConnection {
         FactdGrpc.getGetMethod(),
         NodeHealth.PROBE,
         NodeHealth.PROBE_TIMEOUT_NANOS,
-        // A rejection, as of a revoked token, is an answer too.
-        (response, status) ->
-            health.recordProbeResult(
-                System.nanoTime(), response != null || Statuses.isPermanent(status)));
+        (response, status) -> {
+          if (response != null && route != null) {
+            route.recordBarrier();
+          }
+          // A rejection, as of a revoked token, is an answer too.
+          health.recordProbeResult(
+              System.nanoTime(), response != null || Statuses.isPermanent(status));
+        });
     return true;
   }
 }
