@@ -10,7 +10,10 @@
 depends on them, and their change retries the fact at once. A repetition is allowed after a time that doubles, since a hang may be transient.
 Without any refusal, each retry of one bad fact would cost a thread.
 
-**Cost.** A function that hangs for every value of a changing input loses a thread at each run, up to the limit at which the worker stops.
+The Python worker had no refusal, and now has the same.
+
+**Cost.** A fact may hang for every value of a changing input, so from 8 hung runs on the refusal ignores the inputs. A correction can then
+take about as long as the fact has been hanging.
 Each read takes an uncontended lock, which was not measured. A worker cannot see an invalidation, so that does not end a refusal.
 
-**Tests.** `WorkerTest.hungKeyRunsAgainWhenItsInputHasChanged` and `HungRunsTest`.
+**Tests.** `WorkerTest.hungKeyRunsAgainWhenItsInputHasChanged` `HungRunsTest` and `conformance/test_python_hung_runs.py`.

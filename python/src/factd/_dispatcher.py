@@ -11,7 +11,7 @@ from queue import SimpleQueue
 from factd._limits import BATCH_BYTES
 from factd._service import Termination
 from factd._streams import Stream
-from factd.context import LeaseEnded
+from factd.context import FactContext, LeaseEnded
 from factd.errors import PermanentError
 from factd.v1.common_pb2 import InputKey
 from factd.v1.work_pb2 import (
@@ -67,6 +67,8 @@ class Task:
     # 0 until the function runs.
     start_time: float = 0
     is_start_reported: bool = False
+    # Set during the run.
+    context: FactContext | None = None
     # The lease has a result, or is void.
     has_ended: bool = False
     # The size of its result, if that counts toward _MAX_UNANSWERED_BYTES.

@@ -68,6 +68,11 @@ class FactContext:
         order = list(self._read_order)
         return [] if order == sorted(order) else order
 
+    def repeat_reads(self, earlier: "FactContext") -> bool:
+        """Return whether the inputs that another run has read are unchanged. It stops at the first difference."""
+        items = [earlier._inputs[index] for index in earlier._read_order.copy()]
+        return all(self._read_inputs(item.kind, [item.key]) == [item] for item in items)
+
     def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
         if threading.get_ident() != self._thread_id:
             raise RuntimeError("only the function's own thread may read inputs")

@@ -11,6 +11,7 @@ from functools import partial
 
 from factd._cluster import Cluster
 from factd._dispatcher import Dispatcher, Task
+from factd._hung_runs import HungRun, HungRuns
 from factd._limits import check_value
 from factd._service import Service, Termination
 from factd._streams import RateLimitedLog, StreamSet, start_thread
@@ -90,7 +91,7 @@ class Worker(Service):
         self._dispatcher = Dispatcher(hello, slots, self._termination)
         self._streams = StreamSet(self._cluster, "Work", self._dispatcher, to_every_node=True)
         self._max_hung_count = slots + _MAX_EXTRA_HUNG_COUNT
-        self._hung_tasks: set[Task] = set()
+        self._hung_runs = HungRuns()
         self._timer_thread = start_thread("worker-timer", self._run_until_stopped)
         for _ in range(slots):
             self._start_slot()
@@ -121,16 +122,21 @@ class Worker(Service):
 
     def _run_slot(self) -> None:
         while task := self._dispatcher.take_task():
-            if not self._dispatcher.finish_task(task, self._run_function(task)):
+            context = task.context = FactContext(task.lease, task.term, partial(self._dispatcher.fetch_inputs, task))
+            has_slot = self._dispatcher.finish_task(task, self._run_function(task, context))
+            # The context refers to its task.
+            task.context = None
+            if not has_slot:
                 # The run timed out, so another thread has this slot.
-                self._hung_tasks.discard(task)
+                self._hung_runs.remove_run(context)
                 return
 
-    def _run_function(self, task: Task) -> Result:
+    def _run_function(self, task: Task, context: FactContext) -> Result:
         function = self._functions[task.lease.function_index]
-        context = FactContext(task.lease, task.term, partial(self._dispatcher.fetch_inputs, task))
         try:
             self._dispatcher.start_run(task)
+            if self._hung_runs.count_runs():
+                self._hung_runs.check_repetition(task.lease, context, time.monotonic())
             value = function.compute(context)
             check_value(value)
             result = Result(kind=ResultKind.RESULT_KIND_COMMIT, value=value)
@@ -149,18 +155,18 @@ class Worker(Service):
             now = time.monotonic()
             for task in self._dispatcher.run_timers():
                 function = self._functions[task.lease.function_index]
-                if task.has_timed_out(function.timeout_s, now):
-                    self._abandon_task(task, function)
+                if task.has_timed_out(function.timeout_s, now) and (context := task.context):
+                    self._abandon_task(task, function, context)
 
-    def _abandon_task(self, task: Task, function: Function) -> None:
+    def _abandon_task(self, task: Task, function: Function, context: FactContext) -> None:
         """Python cannot interrupt a thread, so the function runs on until it returns or reads an input."""
         message = f"function {function.name!r} exceeded its timeout of {function.timeout_s} s"
         # Added first, because the function may return at any moment.
-        self._hung_tasks.add(task)
+        self._hung_runs.add_run(HungRun(task.lease, context, time.monotonic()))
         if not self._dispatcher.finish_task(task, Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=message)):
-            self._hung_tasks.discard(task)
-        elif len(self._hung_tasks) > self._max_hung_count:
-            raise RuntimeError(f"{len(self._hung_tasks)} functions have exceeded their timeout, and are still running")
+            self._hung_runs.remove_run(context)
+        elif (hung_count := self._hung_runs.count_runs()) > self._max_hung_count:
+            raise RuntimeError(f"{hung_count} functions have exceeded their timeout, and are still running")
         else:
             self._failure_log.log_warning(f"{message} for {task.lease.key!r}")
             self._start_slot()

@@ -13,10 +13,15 @@ import java.util.function.Supplier;
 /**
  * The runs that have ignored the interrupt at their timeout, and are still running. A repetition of
  * one probably hangs too, and costs another thread, so it is refused for a time that doubles with
- * each. A run with other inputs or another definition is no repetition. Thread-safe.
+ * each. A run with other inputs or another definition is no repetition, until the key has many hung
+ * runs. Thread-safe.
  */
 final class HungRuns {
   static final long MIN_REFUSAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** From this count on, every run of a fact is a repetition, since it may hang for any inputs. */
+  static final int MAX_DISTINCT_RUN_COUNT = 8;
+
   private static final int MAX_REFUSAL_SHIFT = 16;
 
   /** {@code readInputs} returns the inputs in the order of the run's reads. */
@@ -58,15 +63,19 @@ final class HungRuns {
   private static ByteString computeUnlessRepeated(
       FactFunction function, FactContext context, List<Run> runs, long nowNanos) throws Exception {
     List<Run> equalRuns = runs.stream().filter(run -> hasSameInputs(run, context)).toList();
-    if (!equalRuns.isEmpty()
-        && nowNanos - equalRuns.get(equalRuns.size() - 1).hungNanos()
-            < MIN_REFUSAL_NANOS << Math.min(equalRuns.size() - 1, MAX_REFUSAL_SHIFT)) {
+    if (isRefused(equalRuns, 1, nowNanos) || isRefused(runs, MAX_DISTINCT_RUN_COUNT, nowNanos)) {
       throw new IllegalStateException(
           "an earlier run of key '"
               + context.getKey()
-              + "' with the same inputs has exceeded its timeout and is still running");
+              + "' has exceeded its timeout and is still running");
     }
     return function.compute(context);
+  }
+
+  private static boolean isRefused(List<Run> runs, int minRunCount, long nowNanos) {
+    return runs.size() >= minRunCount
+        && nowNanos - runs.get(runs.size() - 1).hungNanos()
+            < MIN_REFUSAL_NANOS << Math.min(runs.size() - minRunCount, MAX_REFUSAL_SHIFT);
   }
 
   /** Stops at the first difference, so it reads only what a deterministic function reads too. */

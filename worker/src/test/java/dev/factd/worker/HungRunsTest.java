@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import dev.factd.protocol.Input;
 import dev.factd.protocol.Lease;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,12 @@ class HungRunsTest {
 
   private ByteString computeFact(Lease lease, long nowNanos) throws Exception {
     FactContext context =
-        Reflection.newProxy(FactContext.class, (proxy, getKeyMethod, arguments) -> lease.getKey());
+        Reflection.newProxy(
+            FactContext.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getKey")
+                    ? lease.getKey()
+                    : List.of(Input.getDefaultInstance()));
     return runs.guardFunction(unused -> VALUE, lease, nowNanos).compute(context);
   }
 
@@ -33,6 +39,18 @@ class HungRunsTest {
       assertThat(computeFact(LEASE, endNanos)).isEqualTo(VALUE);
       hungNanos = endNanos;
     }
+  }
+
+  @Test
+  void factThatHangsForAnyInputsIsRefusedToo() throws Exception {
+    for (int version = 1; version <= HungRuns.MAX_DISTINCT_RUN_COUNT; version++) {
+      assertThat(computeFact(LEASE, 0)).isEqualTo(VALUE);
+      List<Input> inputs = List.of(Input.newBuilder().setVersion(version).build());
+      runs.addRun(new HungRuns.Run(LEASE, () -> inputs, 0));
+    }
+
+    assertThatThrownBy(() -> computeFact(LEASE, 0)).hasMessageContaining("still running");
+    assertThat(computeFact(LEASE, MIN_REFUSAL_NANOS)).isEqualTo(VALUE);
   }
 
   @Test
