@@ -47,14 +47,22 @@ class FakeOutbox:
         self._streams: list[_ConsumerStream] = []
         self._responses: list[tuple[int, ConsumeResponse]] = []
 
-    def send_notices(self, *versions: int, subscription_id: int = 1, padding: str = "", epoch: int = 0) -> None:
+    def send_notices(
+        self,
+        *versions: int,
+        key: str = "key",
+        shard: int = 0,
+        subscription_id: int = 1,
+        padding: str = "",
+        epoch: int = 0,
+    ) -> None:
         """Only the streams that were opened in recovery epoch `epoch` get the batch."""
-        notices = [Notice(key="key", version=version, value=str(version).encode()) for version in versions]
+        notices = [Notice(key=key, version=version, value=str(version).encode()) for version in versions]
         for notice in notices:
             notice.inputs.add(key=padding)
         response = ConsumeResponse(
-            batches=[NoticeBatch(notices=notices, last_version=versions[-1])],
-            subscriptions=[SubscriptionIdentity(id=subscription_id)],
+            batches=[NoticeBatch(shard=shard, notices=notices, last_version=versions[-1])],
+            subscriptions=[SubscriptionIdentity(shard=shard, id=subscription_id)],
         )
         with self._lock:
             self._responses.append((epoch, response))

@@ -1,11 +1,12 @@
 """The handlers that the Python consumer refuses, and the routes of its streams."""
 
 import socket
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 
 import pytest
-from factd import Client, NoticeBatch
+from factd import Client, ClientOptions, NoticeBatch
 from fakes import FakeNode
 from harness import TIMEOUT_S, wait_until
 
@@ -44,3 +45,20 @@ def test_stream_takes_another_relay_if_the_preferred_node_does_not_reach_its_tar
 
     with Client(node.address) as client, client.consume("name", lambda batch: None):
         wait_until(lambda: 2 in relay.relayed_stream_ids)
+
+
+def test_closed_consumer_keeps_no_queued_batch(node: FakeNode) -> None:
+    may_return = threading.Event()
+    for version in range(1, 11):
+        node.outbox.send_notices(version)
+    with Client(ClientOptions(node.address, timeout_s=TIMEOUT_S)) as client:
+
+        def close_consumer(batch: NoticeBatch) -> None:
+            may_return.wait()
+            consumer.close()
+
+        consumer = client.consume("name", close_consumer)
+        wait_until(lambda: consumer._receiver.batches.qsize() >= 9)
+        may_return.set()
+        wait_until(lambda: not consumer._thread.is_alive())
+        assert consumer._receiver.batches.empty()

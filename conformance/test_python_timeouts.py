@@ -1,8 +1,9 @@
-"""The timeouts of the Python SDK's calls."""
+"""The timeouts and retries of the Python SDK's calls."""
 
 import math
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 from factd import Client, ClientOptions
 from fakes import FakeNode
@@ -18,3 +19,10 @@ def test_timeout_beyond_the_range_of_grpc_deadlines(node: FakeNode, timeout_s: f
 def test_timeout_that_is_no_number_is_refused() -> None:
     with pytest.raises(ValueError, match="timeout_s must be positive"):
         ClientOptions(timeout_s=math.nan)
+
+
+def test_define_is_repeated_after_its_base_revision_has_expired(node: FakeNode) -> None:
+    node.define_failures = [grpc.StatusCode.ABORTED, None]
+    with Client(ClientOptions(node.address, timeout_s=TIMEOUT_S)) as client:
+        client.define("key", "function")
+    assert len(node.defines) == 2

@@ -194,6 +194,21 @@ def test_deposed_leader_delivers_no_older_notice(node: FakeNode, second_node: Fa
     assert sdk.call("get_notices") == ["key=1", "key=2", "key=3", "key=4"]
 
 
+@pytest.mark.parametrize(("moved_key", "new_shard"), [("moved0", 1), ("{moved0}/2", 3)])
+def test_late_batch_from_before_a_split_delivers_no_older_notice(
+    node: FakeNode, connect: Connect, moved_key: str, new_shard: int
+) -> None:
+    """The splits move `moved_key` from shard 0 to 1, and then to 3. The topology does not show them yet."""
+    sdk = connect(node.address)
+    sdk.call("start_consumer", "name", False)
+    node.outbox.send_notices(1, 7, key=moved_key, shard=new_shard)
+    node.outbox.wait_for_acknowledgement(7)
+    node.outbox.send_notices(1, key=moved_key)
+    node.outbox.send_notices(2, key="kept3")
+    node.outbox.wait_for_acknowledgement(2)
+    assert sdk.call("get_notices") == [f"{moved_key}=1", f"{moved_key}=7", "kept3=2"]
+
+
 def test_consumer_of_a_recreated_subscription_stops(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     sdk.call("start_consumer", "name", False)

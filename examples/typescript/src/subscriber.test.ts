@@ -26,7 +26,7 @@ async function startSubscriber(context: TestContext, responses: ConsumeResponse[
   server.addService(api.factd.v1.Factd.service as grpc.ServiceDefinition, {
     CreateRequestId: respondWith({ requestId: 1 }),
     Subscribe: respondWith({}),
-    GetTopology: respondWith({ nodes: [{ clientAddress }] }),
+    GetTopology: respondWith({ nodes: [{ clientAddress }], shards: [{}] }),
     Consume(stream: grpc.ServerDuplexStream<ConsumeRequest, ConsumeResponse>) {
       stream.on("data", ({ acknowledgements }: ConsumeRequest) => {
         acknowledgedVersions.push(...acknowledgements.map(({ version }) => version));
@@ -52,6 +52,19 @@ test("old notices are skipped, and a recreated subscription is an error", { time
   assert.deepEqual(versions, ["1", "2", "3", "4"]);
   assert.deepEqual(acknowledgedVersions, ["3", "2", "4"]);
   assert.match(errors, /deleted and created again/);
+});
+
+test("a late batch from before a split has no older notice", { timeout: 60_000 }, async (context) => {
+  // Two rounds of splits move the first key from shard 0 to shard 3.
+  const [moved, kept] = [{ key: "{moved0}/2", version: 1 }, { key: "kept3", version: 2 }];
+  const { child } = await startSubscriber(context, [
+    { batches: [{ shard: 3, notices: [moved, { ...moved, version: 7 }], lastVersion: 7 }] },
+    { batches: [{ shard: 0, notices: [moved, kept], lastVersion: 2 }], subscriptions: [{ id: 1 }] },
+  ]);
+
+  const output = await text(child.stdout);
+
+  assert.deepEqual(output.trim().split("\n").map((line) => JSON.parse(line).version), ["1", "7", "2"]);
 });
 
 test("a batch is not acknowledged while it is in the output buffer", { timeout: 60_000 }, async (context) => {

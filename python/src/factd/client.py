@@ -12,7 +12,7 @@ from factd._limits import check_value, split_into_batches
 from factd._lookups import look_up_batch
 from factd._writes import Writer
 from factd.consumer import NoticeConsumer
-from factd.errors import FactdError, PermanentError, create_unknown_outcome
+from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
 from factd.options import ClientOptions
 from factd.publisher import Publisher
 from factd.v1.cluster_pb2 import Topology
@@ -242,9 +242,15 @@ class Client:
         deadline = self._cluster.compute_deadline()
         with self._writer.lock_keys("fact", (definition.key for definition in definitions), deadline):
             self._writer.cancel_abandoned_writes((definition.key for definition in definitions), deadline)
-            revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
-            request = DefineRequest(definitions=definitions, base_revision=revision)
-            return Call(self._cluster, "Define", DefineResponse, deadline, is_change=True).send_request(request)
+            while True:
+                revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
+                request = DefineRequest(definitions=definitions, base_revision=revision)
+                try:
+                    return Call(self._cluster, "Define", DefineResponse, deadline, is_change=True).send_request(request)
+                except RetryableError as error:
+                    # A sweep of tombstones has expired the base revision, and no attempt was applied.
+                    if error.code != ErrorCode.ERROR_CODE_REQUEST_EXPIRED:
+                        raise
 
     def _change_subscription(
         self,

@@ -8,6 +8,7 @@ from queue import SimpleQueue
 
 from factd._cluster import Cluster
 from factd._service import Service, Termination
+from factd._shards import list_split_shards
 from factd._streams import Stream, StreamSet
 from factd.errors import PermanentError
 from factd.v1.common_pb2 import ErrorCode
@@ -27,6 +28,7 @@ class NoticeConsumer(Service):
     def __init__(self, cluster: Cluster, subscription: str, handler: Callable[[NoticeBatch], object]) -> None:
         if inspect.iscoroutinefunction(handler):
             raise TypeError(_DEFERRED_HANDLER_MESSAGE)
+        self._cluster = cluster
         self._delivered_versions: dict[int, int] = {}
         self._termination = Termination(f"the consumer of subscription {subscription!r}")
         self._handler = handler
@@ -58,18 +60,37 @@ class NoticeConsumer(Service):
         except BaseException as error:
             self._termination.stop_service(error)
         self._streams.close()
+        # The client keeps its consumers until it is closed.
+        self._receiver.batches = SimpleQueue()
 
     def _deliver_new_notices(self, batch: NoticeBatch) -> None:
         """A new leader repeats unacknowledged notices, and a deposed one may send them after newer ones."""
         delivered_version = self._delivered_versions.get(batch.shard, 0)
         self._delivered_versions[batch.shard] = max(delivered_version, batch.last_version)
         del batch.notices[: sum(notice.version <= delivered_version for notice in batch.notices)]
+        self._remove_moved_notices(batch)
         if batch.notices:
             result = self._handler(batch)
             if inspect.iscoroutine(result):
                 result.close()
             if inspect.iscoroutine(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
                 raise TypeError(_DEFERRED_HANDLER_MESSAGE)
+
+    def _remove_moved_notices(self, batch: NoticeBatch) -> None:
+        """A split gives the unacknowledged notices of a key to its new shard, with their versions.
+
+        A batch from before the split may arrive after that shard has delivered them, and newer ones.
+        """
+        topology = self._cluster.topology
+        founding_count = topology.founding_shard_count or len(topology.shards)
+        last_shard = max(self._delivered_versions)
+        for index in reversed(range(len(batch.notices))) if last_shard >= founding_count else ():
+            notice = batch.notices[index]
+            if any(
+                shard > batch.shard and notice.version <= self._delivered_versions.get(shard, 0)
+                for shard in list_split_shards(notice.key, founding_count, last_shard + 1)
+            ):
+                del batch.notices[index]
 
 
 class _Receiver:
@@ -98,6 +119,8 @@ class _Receiver:
         stream.send_request(ConsumeRequest(hello=self._hello))
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
+        if self._termination.event.is_set():
+            return
         response = ConsumeResponse.FromString(payload)
         for identity in response.subscriptions:
             if self._subscription_ids.setdefault(identity.shard, identity.id) != identity.id:

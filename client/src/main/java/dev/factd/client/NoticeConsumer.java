@@ -15,12 +15,15 @@ import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.SubscriptionIdentity;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -221,7 +224,7 @@ public final class NoticeConsumer implements AutoCloseable {
   private void deliverBatch(NoticeBatch batch) throws Exception {
     ShardCursor cursor =
         cursorsByShard.computeIfAbsent(batch.getShard(), shard -> new ShardCursor());
-    NoticeBatch newNotices = cursor.takeNewNotices(batch);
+    NoticeBatch newNotices = cursor.takeNewNotices(removeMovedNotices(batch));
     if (newNotices.getNoticesCount() > 0) {
       handler.handleBatch(newNotices);
     }
@@ -229,6 +232,38 @@ public final class NoticeConsumer implements AutoCloseable {
       cursor.acknowledge(batch.getLastVersion());
     }
     queueAcknowledgements();
+  }
+
+  /**
+   * A split gives the unacknowledged notices of a key to its new shard, with their versions. A
+   * batch from before the split may arrive after that shard has delivered them, and newer ones.
+   */
+  private NoticeBatch removeMovedNotices(NoticeBatch batch) {
+    ShardMap map =
+        ShardMap.of(cluster.getTopology())
+            .withShardCount(Collections.max(cursorsByShard.keySet()) + 1);
+    if (map.shardCount() <= map.foundingCount()) {
+      return batch;
+    }
+    NoticeBatch.Builder remainder = batch.toBuilder().clearNotices();
+    for (Notice notice : batch.getNoticesList()) {
+      if (!isDeliveredByLaterShard(notice, batch.getShard(), map)) {
+        remainder.addNotices(notice);
+      }
+    }
+    return remainder.build();
+  }
+
+  private boolean isDeliveredByLaterShard(Notice notice, int senderShard, ShardMap map) {
+    for (int shard = map.getShard(notice.getKey());
+        shard > senderShard && shard >= map.foundingCount();
+        shard = map.getParent(shard)) {
+      ShardCursor cursor = cursorsByShard.get(shard);
+      if (cursor != null && cursor.hasDelivered(notice.getVersion())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkIdentity(SubscriptionIdentity identity) {

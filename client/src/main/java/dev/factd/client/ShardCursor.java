@@ -33,6 +33,10 @@ final class ShardCursor {
             .build();
   }
 
+  synchronized boolean hasDelivered(long version) {
+    return version <= deliveredVersion;
+  }
+
   /** Never acknowledges a notice that was not delivered. */
   synchronized void acknowledge(long version) {
     acknowledgedVersion = Math.max(acknowledgedVersion, Math.min(version, lastNoticeVersion));
