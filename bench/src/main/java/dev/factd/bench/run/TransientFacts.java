@@ -29,10 +29,12 @@ final class TransientFacts {
   private final Event.CreateAndDelete event;
   private final String keyPrefix;
   private final Family inputFamily;
+  private final Duration timeout;
 
   TransientFacts(Run run, int eventIndex, Event.CreateAndDelete event) {
     this.run = run;
     this.event = event;
+    timeout = run.createClientOptions().timeout();
     keyPrefix = Workload.TRANSIENT_KEY_PREFIX + eventIndex + "/";
     inputFamily = run.getGraph().getFamily(event.from());
   }
@@ -58,12 +60,14 @@ final class TransientFacts {
     String inputKey =
         inputFamily.getKey(inputFamily.firstId() + (int) (number % inputFamily.count()));
     client.put(key, value);
-    client.define(
+    DefineRetries.defineUntilKnown(
+        client,
         Definition.newBuilder()
             .setKey(key)
             .setFunction(Workload.TRANSIENT_FUNCTION)
             .setParameters(ByteString.copyFromUtf8(inputKey))
-            .build());
+            .build(),
+        timeout);
     LookupResult created = client.lookup(key, WAIT_FOR_VALUE);
     requireAnswer(
         created.getStatus() == FactStatus.FACT_STATUS_STALE

@@ -1,5 +1,6 @@
 package dev.factd.bench.verify;
 
+import static dev.factd.bench.run.DefineRetries.defineUntilKnown;
 import static dev.factd.bench.verify.VerifyWorkload.CHAIN_COUNT;
 
 import com.google.protobuf.ByteString;
@@ -164,7 +165,8 @@ final class ChangeTraffic {
     if (isRedefined) {
       redefineFact(fact);
     } else {
-      DefineResponse response = client.define(createDefinition(fact, parameter));
+      DefineResponse response =
+          defineUntilKnown(client, createDefinition(fact, parameter), TIMEOUT);
       if (response.getConflictingKeysCount() > 0) {
         run.getMeasurements()
             .violations

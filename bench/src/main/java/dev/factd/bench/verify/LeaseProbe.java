@@ -1,5 +1,7 @@
 package dev.factd.bench.verify;
 
+import static dev.factd.bench.run.DefineRetries.defineUntilKnown;
+
 import dev.factd.bench.run.Run;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.Rule;
@@ -54,7 +56,10 @@ final class LeaseProbe {
         try {
           for (Defect defect : Defect.values()) {
             String key = Workload.TRANSIENT_KEY_PREFIX + defect + "/" + round;
-            client.define(Definition.newBuilder().setKey(key).setFunction(FUNCTION).build());
+            defineUntilKnown(
+                client,
+                Definition.newBuilder().setKey(key).setFunction(FUNCTION).build(),
+                CHANGE_TIMEOUT);
             // The idle worker has the current version, without which no repair would start.
             try (RawWorker _ = new RawWorker(channels, createHello(null), 0, key);
                 RawWorker worker = new RawWorker(channels, createHello(defect), 1, key)) {
