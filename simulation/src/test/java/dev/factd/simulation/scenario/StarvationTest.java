@@ -104,11 +104,12 @@ class StarvationTest {
 
   /** The worker needs 22 s for all facts, and no fact needs more than 0.4 s. */
   @Test
-  void lastingBacklogHoldsNoWriteForMoreThanEightSeconds() {
+  void lastingBacklogHoldsNoWriteForMoreThanNineSeconds() {
     try (TestCluster context = new TestCluster(1, 3)) {
       ChurnResult result = runBacklog(context, 80, 10, 500, 4_700);
 
-      assertThat(result.holdMillis.getMax()).isLessThan(8_100);
+      // A hot key may have held a write for 1 s before the hold of 8 s begins.
+      assertThat(result.holdMillis.getMax()).isLessThan(9_100);
       assertThat(result.longestGapMillis).isLessThan(70_000);
     }
   }
