@@ -3,23 +3,17 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries may lose writes, so this test does not close the cluster, which runs the oracle. */
 class SupersededEpochTest {
   @Test
-  @ExpectedToFail(
-      value = "A replica rejects the log that follows an epoch with a lower number than its own",
-      withExceptions = OpenBugException.class)
   void replicaWithASupersededEpochCatchesUp() {
     TestCluster context = new TestCluster(1);
     List<Integer> nodeIds = List.of(0, 1, 2);
@@ -46,6 +40,6 @@ class SupersededEpochTest {
     context.runFor(20_000);
 
     assertThat(first.hasCaughtUp()).isTrue();
-    assertBugIsFixed(() -> assertThat(second.hasCaughtUp()).isTrue());
+    assertThat(second.hasCaughtUp()).isTrue();
   }
 }
