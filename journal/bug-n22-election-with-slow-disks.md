@@ -27,6 +27,9 @@ just after its vote. SOFAJRaft answers a pre-vote only after the log's sync, so 
 
 **Fix.** `RaftNode.handlePreVoteRequest` decides from memory. A pre-vote promises nothing, so it needs no durable position.
 
+With that alone, one group of five still had no leader after 180 s. The voter's pre-vote had overtaken its vote, so the candidate granted it, and the voter deposed the winner, which had also reset its backoff.
+After a vote, only `ElectionTrigger` now starts an election in that term. Its ticks do not advance during a sync.
+
 **Cost.** None. With syncs of 5 s an election still takes up to about two minutes, because each attempt takes 5 to 15 s until the timeout has doubled past three syncs.
 
-**Test.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced`.
+**Tests.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced` and `timerThatExpiresDuringTheSyncOfAVoteStartsNoElection`.

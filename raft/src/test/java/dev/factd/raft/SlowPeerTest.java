@@ -10,10 +10,13 @@ import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.Peers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +133,57 @@ class SlowPeerTest {
               RequestVoteResponse.class, vote -> assertThat(vote.getGranted()).isFalse());
       cluster.commitValues(1, 10);
     }
+  }
+
+  /** The candidate would grant that pre-vote, and the voter would then depose it. */
+  @Test
+  void timerThatExpiresDuringTheSyncOfAVoteStartsNoElection() throws Exception {
+    AtomicLong votedTerm = new AtomicLong();
+    AtomicInteger writeCount = new AtomicInteger();
+    AtomicInteger preVoteCount = new AtomicInteger();
+    CompletableFuture<Integer> preVoteCountAtElection = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.frameInterceptor =
+          frame -> {
+            if (!(frame.getMessage() instanceof RequestVoteRequest vote)) {
+              if (votedTerm.get() == 0) {
+                frame.deliver();
+              }
+            } else if (frame.senderId() == 0) {
+              if (votedTerm.compareAndSet(0, vote.getPreVote() ? 0 : vote.getTerm())) {
+                frame.deliver();
+              }
+            } else if (!vote.getPreVote()) {
+              preVoteCountAtElection.complete(preVoteCount.get());
+            } else if (votedTerm.get() > 0 && vote.getTerm() > votedTerm.get()) {
+              preVoteCount.incrementAndGet();
+              Message grant = RequestVoteResponse.newBuilder().setTerm(1).setGranted(true).build();
+              Frame response = new Frame(cluster.groupId, frame.frame().callId(), true, grant);
+              cluster.getNode(1).node().consensus.dispatchMessage(0, response.encode());
+            }
+          };
+      cluster.startNodes(0);
+      cluster.settings =
+          cluster.settings.withDiskFull(
+              () -> {
+                // The voter writes its term, and then its vote.
+                if (votedTerm.get() > 0 && writeCount.incrementAndGet() == 2) {
+                  TestCluster.await()
+                      .pollDelay(Duration.ofMillis(2 * ElectionTrigger.TIMEOUT_MILLIS))
+                      .until(SlowPeerTest::isElectionTimerRunning);
+                }
+                return false;
+              });
+      cluster.startNodes(1);
+
+      assertThat(preVoteCountAtElection.get(60, TimeUnit.SECONDS)).isGreaterThan(1);
+    }
+  }
+
+  private static boolean isElectionTimerRunning() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(element -> element.getMethodName().equals("handleElectionTimeout"));
   }
 
   private void delayFrames(

@@ -64,6 +64,11 @@ public final class RaftNode extends NodeImpl {
   /** More than the threads that may add to the FSMCaller's queue at once. */
   private static final int MIN_APPLY_CAPACITY = 64;
 
+  private static final long NO_TERM = -1;
+
+  /** The term of the last vote for another node, until {@link #startPreVote} follows it. */
+  private volatile long votedTerm = NO_TERM;
+
   public RaftNode(int groupId, int nodeId) {
     super("group-" + groupId, Peers.toPeerId(nodeId));
     GroupPool.registerGroup(getGroupId());
@@ -291,7 +296,23 @@ public final class RaftNode extends NodeImpl {
 
   @Override
   public Message handleRequestVoteRequest(RequestVoteRequest request) {
-    return super.handleRequestVoteRequest(VoteRequests.ignoreEntriesAfterRemoval(request, this));
+    Message response =
+        super.handleRequestVoteRequest(VoteRequests.ignoreEntriesAfterRemoval(request, this));
+    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+      votedTerm = vote.getTerm();
+    }
+    return response;
+  }
+
+  /**
+   * SOFAJRaft's timer runs during the sync of a vote, so its pre-vote may overtake that vote. The
+   * election that followed would depose the winner.
+   */
+  @Override
+  public void handlePreVoteResponse(PeerId peerId, long term, RequestVoteResponse response) {
+    if (term != votedTerm || !response.getGranted()) {
+      super.handlePreVoteResponse(peerId, term, response);
+    }
   }
 
   /**
@@ -325,6 +346,7 @@ public final class RaftNode extends NodeImpl {
 
   /** Makes a follower that is a voter ask for pre-votes. */
   public void startPreVote() {
+    votedTerm = NO_TERM;
     expireLeader();
     invokeMethod(this, HANDLE_ELECTION_TIMEOUT);
   }
