@@ -22,8 +22,8 @@ final class VoterPlanner {
     boolean needsReplacement =
         !missingIds.isEmpty() && voters.size() - missingIds.size() < layout.getReplicaCount() - 1;
     if (!(voters.containsAll(logVoters) || needsReplacement)
-        || !missingIds.stream().allMatch(pool::isSilent)) {
-      // The log has not followed the last step. It never includes a silent node, which is demoted.
+        || !missingIds.stream().allMatch(id -> pool.isSilent(id) || hasFailed(id, pool))) {
+      // The log has not followed the last step. It never includes a node that does not catch up.
       return voters;
     }
     List<Integer> next;
@@ -50,9 +50,14 @@ final class VoterPlanner {
       ClusterLayout layout, List<Integer> missingIds, NodePool pool) {
     List<Integer> voters = layout.getVotersList();
     return voters.stream()
-        .filter(id -> pool.isEvicted(id) && !pool.isReady(id))
+        .filter(id -> hasFailed(id, pool))
         .min(comparing(id -> !missingIds.contains(id)))
         .filter(_ -> voters.size() > 1 && voters.size() == layout.getReplicaCount());
+  }
+
+  /** Returns whether the node is dead, or is leaving and not ready. */
+  private static boolean hasFailed(int nodeId, NodePool pool) {
+    return pool.isEvicted(nodeId) && !pool.isReady(nodeId);
   }
 
   private static Optional<Integer> findAddition(ClusterLayout layout, NodePool pool) {

@@ -107,6 +107,24 @@ class MoveTest {
     }
   }
 
+  @SeededTest
+  void demotedVoterThatRunsButNeverCatchesUpCanBeReplaced(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      context.cluster.crashNode(SOURCE);
+      context.runFor(10_000);
+      context.network.dropMessages(matchNode(SOURCE, ROOT_GROUP));
+      context.cluster.startNode(SOURCE);
+      context.runFor(10_000);
+
+      var _ = context.getApi(0).changeMembership(createReplacement());
+
+      context.waitUntil(() -> Layouts.isFormerNode(consensus.getSavedLayout(0), SOURCE));
+      assertThat(consensus.getCommittedMembers(ROOT_GROUP).voters())
+          .containsExactly(0, 1, DESTINATION);
+    }
+  }
+
   /** Only the first of the two dead voters is demoted. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
