@@ -30,6 +30,10 @@ just after its vote. SOFAJRaft answers a pre-vote only after the log's sync, so 
 With that alone, one group of five still had no leader after 180 s. The voter's pre-vote had overtaken its vote, so the candidate granted it, and the voter deposed the winner, which had also reset its backoff.
 After a vote, only `ElectionTrigger` now starts an election in that term. Its ticks do not advance during a sync.
 
+That exposed a third fault: a lone candidate repeated its election every 15 s for ever. Its timer expired during its own sync, so no tick found it as a candidate, and its backoff never grew.
+Every new term without a leader now counts as an election.
+
 **Cost.** None. With syncs of 5 s an election still takes up to about two minutes, because each attempt takes 5 to 15 s until the timeout has doubled past three syncs.
 
-**Tests.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced` and `timerThatExpiresDuringTheSyncOfAVoteStartsNoElection`.
+**Tests.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced`, `timerThatExpiresDuringTheSyncOfAVoteStartsNoElection` and
+`electionEndsAlthoughTheCandidatesSyncTakesLongerThanTheElectionTimeout`.

@@ -80,10 +80,11 @@ final class ElectionTrigger {
   }
 
   void onTick() {
-    if (node.getNodeState() == State.STATE_CANDIDATE) {
-      countElection();
-    } else if (node.getNodeState() == State.STATE_LEADER) {
+    if (node.getNodeState() == State.STATE_LEADER) {
       setElectionCount(0);
+    } else if (node.getLeaderId() == null) {
+      // A candidate whose own sync has outlasted its timeout is already a follower again.
+      countElection();
     }
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       leaderId = NO_LEADER;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -177,6 +178,35 @@ class SlowPeerTest {
       cluster.startNodes(1);
 
       assertThat(preVoteCountAtElection.get(60, TimeUnit.SECONDS)).isGreaterThan(1);
+    }
+  }
+
+  /** The candidate steps down as soon as its sync ends, so no tick finds it as a candidate. */
+  @Test
+  void electionEndsAlthoughTheCandidatesSyncTakesLongerThanTheElectionTimeout() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      frames.holdFrames(
+          frame -> frame.senderId() == 1 && frame.getMessage() instanceof RequestVoteRequest);
+      AtomicBoolean isSlow = new AtomicBoolean();
+      cluster.frameInterceptor =
+          frame -> {
+            if (frame.getMessage() instanceof RequestVoteRequest) {
+              isSlow.set(true);
+            }
+            frames.accept(frame);
+          };
+      cluster.startNodes(1);
+      cluster.settings =
+          cluster.settings.withDiskFull(
+              () -> {
+                if (isSlow.get() && Thread.currentThread().getName().startsWith("raft-group")) {
+                  TestCluster.await().pollDelay(Duration.ofMillis(1_600)).until(() -> true);
+                }
+                return false;
+              });
+      cluster.startNodes(0);
+
+      assertThat(cluster.waitForLeader()).isZero();
     }
   }
 
