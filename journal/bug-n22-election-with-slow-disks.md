@@ -33,7 +33,7 @@ After a vote, only `ElectionTrigger` now starts an election in that term. Its ti
 That exposed a third fault: a lone candidate repeated its election every 15 s for ever. Its timer expired during its own sync, so no tick found it as a candidate, and its backoff never grew.
 Every new term without a leader now counts as an election.
 
-**Cost.** None. With syncs of 5 s an election still takes up to about two minutes, because each attempt takes 5 to 15 s until the timeout has doubled past three syncs.
+**Cost.** The doubling may start one election earlier, because the lost leader's term may count too. With syncs of 5 s an election still takes up to about two minutes, because each attempt takes 5 to 15 s until the timeout has doubled past three syncs.
 
 **Tests.** `SlowPeerTest.newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced`, `timerThatExpiresDuringTheSyncOfAVoteStartsNoElection` and
 `electionEndsAlthoughTheCandidatesSyncTakesLongerThanTheElectionTimeout`.
