@@ -18,6 +18,6 @@ after this timeout, and no longer after its second rejected result.
 
 **Cause.** Whether the function was certain to read the input was decided once, when the wait began.
 
-**Fix.** Any later change of the task's closure starts the timeout. **Cost.** If that change affected only the awaited input, the task runs once in vain after 10 to 20 s.
+**Fix.** Any later change of the task's closure starts the timeout, and so does a scan, which is how a new function version arrives. **Cost.** If that change affected only the awaited input, the task runs once in vain after 10 to 20 s.
 
 **Test.** `InputDeliveryTest.hangingInputDelaysAFactForALimitedTimeAfterALaterChange`.

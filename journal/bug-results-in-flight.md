@@ -8,6 +8,8 @@ were also limited by their size on the wire, which is a fifth of what they take 
 **Fix.** `HeapBudgets` limits both for the whole node. A leader grants leases only while their inputs and expected results fit into its share. Results that are larger than expected
 are refused above a second limit, which also corrects the expectation.
 
+At first, a function at that limit stopped all functions of its workers, as an independent tester (a model) found. Now only its flow pauses.
+
 **Cost.** Few functions with large values or thousands of inputs run at once on a small heap: with 512 MiB and 3 shards, about 7 of 1 MB for each shard. A refused result is computed again.
 
 **Tests.** `HeapBudgetTest.leasesWithManyInputs...` and `burstOfLargeResults...`.

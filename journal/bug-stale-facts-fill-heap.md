@@ -8,9 +8,12 @@ exited after about 200,000 failures.
 **Fix.** `TaskLimiter` creates tasks only up to one for each 1,024 bytes of the heap, and finds the other stale facts by passes over the table as repairs finish. The finder counts as
 scanning meanwhile, so sweeps, waits and listings do not rely on the tasks. The default of `max-stale-facts` is the same figure.
 
+An independent tester (a model) of this fix found that lookups still created tasks without limit, and that facts without a worker stopped all other functions. Each now has a reserve above the limit.
+
 **Option not taken.** Reserving heap for every defined fact would refuse graphs that never go stale all at once, and would not help data that is already stored.
 
 **Cost.** The default backlog of defines is half as large. Past the limit, waits and sweeps pause and the stale count is too low. If failed facts, or facts without a worker, fill the
-limit, other facts of that node are repaired only when they are looked up: `factIsRepairedWhileFailedFactsFillTheLimit` is expected to fail.
+limit, that lasts, and further facts of their function are not repaired: `factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit` is expected to fail. Release 0.4.0 held about
+three times as many such facts before it exited. The inputs that queued repairs request always get tasks, since those repairs could not finish otherwise.
 
 **Test.** `HeapBudgetTest.staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.

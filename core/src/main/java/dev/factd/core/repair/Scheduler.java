@@ -82,6 +82,7 @@ final class Scheduler {
 
   private void runStep() {
     long now = term.loop().getNanoTime();
+    long maxLeaseBytes = host.getMemoryAdmission().getBudgets().getMaxLeaseBytes();
     int count = 0;
     for (Task task; count < STEP_SIZE && (task = selectTask()) != null; count++) {
       boolean hasWorker = task.function.getWorkerCount() > 0;
@@ -91,7 +92,8 @@ final class Scheduler {
       } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
         requestConfirmation();
         break;
-      } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
+      } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)
+          && leases.hasRoom(task.function, maxLeaseBytes)) {
         starter.startTask(task, offer, now);
       } else {
         queue.getPolicy().pauseFlow();
@@ -105,9 +107,6 @@ final class Scheduler {
   }
 
   private @Nullable Offer findOffer(Task task, long now) {
-    if (!leases.hasRoom(task.function, host.getMemoryAdmission().getBudgets().getMaxLeaseBytes())) {
-      return null;
-    }
     Offer offer = workers.findOffer(task.function, now);
     Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
     // A lookup should not wait for room, and a worker that fails at once is often the only one with

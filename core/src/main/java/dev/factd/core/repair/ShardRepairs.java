@@ -78,7 +78,8 @@ public final class ShardRepairs {
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
-    taskLimiter = new TaskLimiter(term, tasks, finder, host.getMemoryAdmission().getBudgets());
+    taskLimiter =
+        new TaskLimiter(term, tasks, workers, finder, host.getMemoryAdmission().getBudgets());
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
@@ -180,6 +181,11 @@ public final class ShardRepairs {
 
     @Override
     public void checkFact(FactRecord record, long suspectHash) {
+      // A scan stands for changes that the finder has not searched for, as that of a function.
+      Task task = tasks.get(record.getHash());
+      if (task != null) {
+        waits.recordChange(task);
+      }
       taskLimiter.checkFact(record, suspectHash);
     }
 
@@ -339,7 +345,7 @@ public final class ShardRepairs {
 
   /** Makes sure that a stale fact that was read has a repair, and returns its failure, if any. */
   public @Nullable String reportStaleRead(FactRecord record) {
-    Task task = tasks.ensureTask(record, StaleFinder.UNKNOWN_KEY);
+    Task task = taskLimiter.checkReadFact(record);
     if (task == null) {
       return null;
     }

@@ -1,6 +1,7 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,10 +58,52 @@ class HeapBudgetTest {
   }
 
   @Test
+  void factsWithoutAWorkerAndTheirLookupsLeaveRoomForAnotherFunction() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("tax", 1);
+      Program tax = new Program("tax", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
+      List<String> taxKeys = IntStream.range(0, 100).mapToObj(index -> "tax/" + index).toList();
+      taxKeys.forEach(key -> context.defineFact(key, tax));
+      List<String> keys = defineQuotes(context, 12 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      commitAll(context, keys.size() + taxKeys.size());
+      context.functionVersions.remove(TestCluster.FUNCTION);
+      context.startWorker();
+      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      context.putEvidence("rate", 1);
+      keys.forEach(key -> context.lookupFact(SHARD_LEADER, key));
+
+      context.putEvidence("vat", 1);
+      context.runFor(2_000);
+
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(10 * MAX_TASK_COUNT);
+      assertThat(taxKeys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
+    }
+  }
+
+  @Test
+  void functionAtItsLimitOfLeasesDelaysNoOtherFunctionOfItsWorkers() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("report", 1);
+      setHeapBytes(context, 8 * 300_000);
+      List<Key> rows = IntStream.range(0, 500).mapToObj(row -> Key.ofEvidence("r" + row)).toList();
+      List<Program.Step> steps = rows.stream().<Program.Step>map(Program.Read::new).toList();
+      for (int index = 0; index < 10; index++) {
+        context.defineFact("report/" + index, new Program("report", steps, 10, 20 * SECOND), rows);
+      }
+      context.startWorker();
+
+      List<String> keys = defineQuotes(context, 50);
+      context.runFor(2_000);
+
+      assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Tasks that cannot finish keep their share of the limit",
       withExceptions = OpenBugException.class)
-  void factIsRepairedWhileFailedFactsFillTheLimit() {
+  void factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit() {
     try (TestCluster context = new TestCluster(1)) {
       Program failing =
           new Program(

@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Change;
 import dev.factd.protocol.Outcome;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -80,6 +81,34 @@ class InputDeliveryTest {
 
       assertThat(quoteWorker.hasJob()).isTrue();
       assertThat(quoteWorker.commitJob(quoteWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void hangingInputDelaysAFactForALimitedTimeAfterANewVersionOfItsFunction(long seed) {
+    try (TestCluster context = createCluster(seed)) {
+      String cost = context.findKey("cost", 0);
+      String quote = context.findKey("quote", 1);
+      context.functionVersions.put("quote", 1);
+      context.defineFact(cost, Key.ofEvidence("rate"));
+      context.defineFact(
+          quote, new Program("quote", List.of(new Program.Read(Key.ofFact(cost))), 10, 0));
+      ManualWorker costWorker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      ManualWorker quoteWorker = new ManualWorker(context, 0);
+      costWorker.commitJob(costWorker.takeJob());
+      quoteWorker.commitJob(quoteWorker.takeJob());
+      context.putEvidence("rate", 1);
+      context.runFor(2_000);
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      context.functionVersions.put("quote", 2);
+      new ManualWorker(context, 0);
+      Change.Builder change = Change.newBuilder();
+      change.getSetFunctionVersionBuilder().setFunction("quote").setVersion(2);
+      context.writeChange(change.build());
+      context.runFor(11_000);
+
+      assertThat(context.cluster.getHistory().getLeasedKeys()).hasSizeGreaterThan(leaseCount);
     }
   }
 

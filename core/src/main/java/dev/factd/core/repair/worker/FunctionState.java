@@ -154,6 +154,10 @@ public final class FunctionState {
         Math.max(computeNanos, hasReturned() ? meanComputeNanos : MIN_UNCONFIRMED_NANOS));
   }
 
+  public int getStaleCount() {
+    return staleCount;
+  }
+
   public void addStaleCount(int delta) {
     staleCount += delta;
     if (staleCount == 0) {
