@@ -7,13 +7,16 @@ import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.Result;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
@@ -120,6 +123,28 @@ class HeapBudgetTest {
 
       int noticeCount = context.collectNotices("quote").size();
       assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A wait needs a task for every stale fact of the shard",
+      withExceptions = OpenBugException.class)
+  void unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      commitAll(context, defineQuotes(context, 2 * MAX_TASK_COUNT, Key.ofEvidence("rate")).size());
+      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      context.putEvidence("rate", 1);
+
+      WaitForRepairsRequest request =
+          WaitForRepairsRequest.newBuilder()
+              .setRevision(context.putEvidence("unread", 1).getRevision())
+              .setWaitMs(2_000)
+              .build();
+      RepairProgress progress =
+          context.waitFor(context.getApi(0).waitForRepairs(request, Cancellation.NONE));
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
     }
   }
 
