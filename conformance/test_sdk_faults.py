@@ -111,6 +111,22 @@ def test_write_does_not_name_an_atomic_write_that_has_timed_out(node: FakeNode, 
     assert not any(write.previous_sequences for write in node.writes)
 
 
+def test_write_is_sent_again_when_the_write_that_it_names_is_refused(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("start_put_all", ["rate", "first"])
+    wait_until(lambda: node.writes)
+    sdk.call("start_put_all", ["rate", "second"])
+    wait_until(lambda: any(write.previous_sequences for write in node.writes))
+    first_sequence = node.writes[0].id.sequence
+
+    def is_sent_again() -> bool:
+        node.refuse_write(first_sequence)
+        return any(write.id.sequence > first_sequence and not write.previous_sequences for write in node.writes)
+
+    wait_until(is_sent_again)
+
+
 def test_expired_value_is_not_renewed_over_a_later_write(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     node.holds_writes = True

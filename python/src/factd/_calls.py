@@ -1,7 +1,6 @@
 """Unary calls with retries and failover."""
 
 import time
-from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Generic
 
@@ -32,6 +31,10 @@ def discover_nodes(cluster: Cluster, deadline: float) -> None:
         fetch_topology(cluster, deadline)
 
 
+class OutdatedRequestError(Exception):
+    """Ends an attempt, so that the next one starts at once."""
+
+
 class Call(Generic[Response]):
     """The attempts of one unary call. Its request must be safe to repeat."""
 
@@ -50,8 +53,7 @@ class Call(Generic[Response]):
         # The first attempt that stalled continues beside the later ones, since it may be a slow transfer.
         self._stalled_attempt: Attempt[Response] | None = None
 
-    def send_request(self, request: Message, update_request: Callable[[], None] = lambda: None) -> Response:
-        """`update_request` runs before each attempt."""
+    def send_request(self, request: Message) -> Response:
         if request.ByteSize() > MAX_REQUEST_BYTES:
             raise create_invalid_argument(
                 f"the request has {request.ByteSize()} bytes; the limit is {MAX_REQUEST_BYTES}"
@@ -59,7 +61,7 @@ class Call(Generic[Response]):
         if not isinstance(request, GetTopologyRequest):
             discover_nodes(self._cluster, self._deadline)
         try:
-            return self._repeat_attempts(request, update_request)
+            return self._repeat_attempts(request)
         except FactdError as error:
             if self.may_be_applied:
                 raise create_unknown_outcome(error) from error
@@ -69,13 +71,14 @@ class Call(Generic[Response]):
                 self._stalled_attempt.close()
                 self._stalled_attempt = None
 
-    def _repeat_attempts(self, request: Message, update_request: Callable[[], None]) -> Response:
+    def _repeat_attempts(self, request: Message) -> Response:
         failure_count = 0
         while True:
             address = self._cluster.get_preferred_address()
-            update_request()
             try:
                 return self._send_attempt(address, request)
+            except OutdatedRequestError:
+                self.may_be_applied |= self._is_change
             except RetryableError as error:
                 if error.code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED:
                     raise

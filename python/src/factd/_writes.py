@@ -7,9 +7,12 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
 
-from factd._calls import Call, discover_nodes
+from google.protobuf.message import Message
+
+from factd._calls import Call, OutdatedRequestError, discover_nodes
 from factd._cluster import Cluster
 from factd._locks import Key, KeyLocks, LockSet, Mode
+from factd._watchdog import Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.evidence_pb2 import Change, Condition, WriteId, WriteOutcome, WriteRequest, WriteResponse
@@ -32,6 +35,7 @@ class Writer:
 
     def __init__(self, cluster: Cluster) -> None:
         self.locks = KeyLocks()
+        self.failure_count = 0
         self._cluster = cluster
         self._lock = threading.Lock()
         self._client_id = secrets.randbits(64) | 1
@@ -63,15 +67,15 @@ class Writer:
                 self._atomic_sequences_by_key.setdefault(key, []).append(self._last_sequence)
             return self.locks.request_locks(locks, reusable_locks)
 
-    def set_previous_sequences(self, request: WriteRequest) -> None:
-        """Call it before each attempt, so that no write overtakes one of several keys."""
+    def list_previous_sequences(self, request: WriteRequest) -> list[int]:
+        """Return those of the next attempt, so that no write overtakes one of several keys."""
         previous_sequences = set()
         with self._lock:
             for change in request.changes if self._atomic_sequences_by_key else ():
                 sequences = self._atomic_sequences_by_key.get(_get_key(change), [])
                 if index := bisect_left(sequences, request.id.sequence):
                     previous_sequences.add(sequences[index - 1])
-        request.previous_sequences[:] = previous_sequences
+        return sorted(previous_sequences)
 
     @contextmanager
     def lock_keys(self, namespace: str, names: Iterable[str], deadline: float) -> Iterator[None]:
@@ -98,6 +102,7 @@ class Writer:
     def send_write(self, request: WriteRequest) -> WriteResponse:
         deadline = self._cluster.compute_deadline()
         locks = self.register_write(request)
+        response = None
         try:
             self.locks.wait_for_locks(locks, deadline)
             response = self._send_attempts(request, locks, deadline)
@@ -108,7 +113,7 @@ class Writer:
             self._record_abandoned_write(request)
             raise
         finally:
-            self._remove_atomic_write(request)
+            self._remove_atomic_write(request, has_failed=response is None)
             self.locks.release_locks(locks)
         self._resolve_write()
         return response
@@ -140,22 +145,23 @@ class Writer:
         with self._lock:
             self._unresolved_count -= 1
 
-    def _remove_atomic_write(self, request: WriteRequest) -> None:
+    def _remove_atomic_write(self, request: WriteRequest, *, has_failed: bool) -> None:
         keys = _get_atomic_keys(request)
         with self._lock:
             for key in keys:
                 self._atomic_sequences_by_key[key].remove(request.id.sequence)
                 if not self._atomic_sequences_by_key[key]:
                     del self._atomic_sequences_by_key[key]
+            self.failure_count += has_failed
 
     def _send_attempts(self, request: WriteRequest, locks: LockSet, deadline: float) -> WriteResponse:
         discover_nodes(self._cluster, deadline)
-        call = Call(self._cluster, "Write", WriteResponse, deadline, is_change=True)
+        call = _WriteCall(self._cluster, self, request, deadline)
         while True:
             # The sequence stays, so a renewed write keeps its order.
             request.id.base_revision = self.get_base_revision()
             request.ClearField("previous_sequences")
-            response = call.send_request(request, lambda: self.set_previous_sequences(request))
+            response = call.send_request(request)
             self.record_revision(response.revision)
             if (rejection := find_rejection(response)) is None:
                 return response
@@ -168,6 +174,28 @@ class Writer:
                     f"base_revision {request.id.base_revision} is older than the retry history,"
                     " and a later write of this client may have changed some of the keys"
                 )
+
+
+class _WriteCall(Call[WriteResponse]):
+    """Starts another attempt when a write has failed for which the cluster may defer this one."""
+
+    def __init__(self, cluster: Cluster, writer: Writer, request: WriteRequest, deadline: float) -> None:
+        super().__init__(cluster, "Write", WriteResponse, deadline, is_change=True)
+        self._writer = writer
+        self._request = request
+        self._failure_count = 0
+
+    def _send_attempt(self, address: str, request: Message) -> WriteResponse:
+        self._failure_count = self._writer.failure_count
+        self._request.previous_sequences[:] = self._writer.list_previous_sequences(self._request)
+        return super()._send_attempt(address, self._request)
+
+    def _check_progress(self, address: str, watchdog: Watchdog) -> None:
+        super()._check_progress(address, watchdog)
+        if self._failure_count != self._writer.failure_count and (
+            self._writer.list_previous_sequences(self._request) != self._request.previous_sequences
+        ):
+            raise OutdatedRequestError
 
 
 def _create_locks(request: WriteRequest) -> LockSet:

@@ -220,7 +220,7 @@ class _Sender:
                 )
             elif value.unresolved_attempt_count == 0:
                 value.request.id.base_revision = self._writer.get_base_revision()
-            self._writer.set_previous_sequences(value.request)
+            value.request.previous_sequences[:] = self._writer.list_previous_sequences(value.request)
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
         for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):

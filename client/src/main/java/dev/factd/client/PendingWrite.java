@@ -10,6 +10,7 @@ import dev.factd.protocol.WriteResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
@@ -24,6 +25,12 @@ final class PendingWrite extends Call<WriteResponse> {
 
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
+
+  /** Set before the first attempt. */
+  @Nullable Batch<PendingWrite> batch;
+
+  /** A node has reported the write's outcome, so the cluster defers no later write for it. */
+  boolean hasAnswer;
 
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {

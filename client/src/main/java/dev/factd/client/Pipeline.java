@@ -87,7 +87,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   }
 
   /** Receives new calls in order, before any of them is sent. */
-  void acceptCalls(List<C> calls) {}
+  void acceptCalls(Batch<C> batch, List<C> calls) {}
 
   /** Runs on any thread, before the future of {@code call} completes. */
   void releaseCall(C call, boolean isOutcomeUnknown) {}
@@ -134,7 +134,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       Batch<C> batch;
       while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
         List<C> calls = batch.getUnfinishedCalls();
-        acceptCalls(calls);
+        acceptCalls(batch, calls);
         sendCalls(
             batch, policy.isChange() ? deferCalls(batch, calls) : calls, AttemptHistory.EMPTY);
       }

@@ -1,5 +1,7 @@
 package dev.factd.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import dev.factd.client.internal.NodeConnection;
 import dev.factd.protocol.Change;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -103,8 +106,11 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   }
 
   @Override
-  void acceptCalls(List<PendingWrite> writes) {
-    writes.forEach(this::registerWrite);
+  void acceptCalls(Batch<PendingWrite> batch, List<PendingWrite> writes) {
+    for (PendingWrite write : writes) {
+      write.batch = batch;
+      registerWrite(write);
+    }
   }
 
   @Override
@@ -175,7 +181,31 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return;
     }
     overlaps.removeWrite(write, isOutcomeUnknown);
-    predecessors.removeWrite(write);
+    List<PendingWrite> successors = predecessors.removeWrite(write);
     write.sequence = 0;
+    if (!write.hasAnswer && !successors.isEmpty()) {
+      cluster.execute(() -> releaseSuccessors(requireNonNull(write.batch), successors));
+    }
+  }
+
+  /** The cluster may defer these writes for a failed one of {@code failedBatch}. */
+  private void releaseSuccessors(Batch<PendingWrite> failedBatch, List<PendingWrite> successors) {
+    FactdException error =
+        new RetryableException(
+            ErrorCode.ERROR_CODE_UNAVAILABLE,
+            "timed out together with an earlier write of this client to the same key, with "
+                + cluster.describeConnectivity());
+    Set<PendingWrite> survivors =
+        predecessors.cutChain(
+            failedBatch,
+            successors,
+            System.nanoTime(),
+            write -> pendingCalls.failCall(requireNonNull(write.batch), write, error));
+    for (PendingWrite write : survivors) {
+      // Any other has a retry queued.
+      if (write.inFlightCount > 0 && !write.isFinished()) {
+        sendCalls(requireNonNull(write.batch), List.of(write), AttemptHistory.EMPTY);
+      }
+    }
   }
 }

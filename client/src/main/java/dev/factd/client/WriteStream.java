@@ -78,6 +78,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
+        sent.write().hasAnswer = true;
         pipeline.handleAnswer(sent.attempt(), sent.index(), response, nowNanos);
       } else {
         pipeline.handleFailure(

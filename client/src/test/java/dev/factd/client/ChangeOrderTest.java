@@ -117,7 +117,6 @@ class ChangeOrderTest extends ClientTestBase {
 
     respond(refusedAttempt, createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
     assertThatThrownBy(refused::join).hasCauseInstanceOf(PermanentException.class);
-    respond(deferredAttempt, createError(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN));
 
     assertThat(deferredAttempt.request().getRequests(0).getPreviousSequencesList())
         .containsExactly(2L);

@@ -29,7 +29,7 @@ final class PendingWrites {
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
 
   private static final class Write {
-    final WriteRequest request;
+    WriteRequest request;
     final long arrivalNanos;
     final List<CompletableFuture<WriteResponse>> futures = new ArrayList<>(1);
     final List<Cancellation> cancellations = new ArrayList<>(1);
@@ -67,6 +67,11 @@ final class PendingWrites {
     if (write == null || write.futures.isEmpty()) {
       write = new Write(request, loop.getNanoTime());
       writes.put(identity, write);
+    } else if (!write
+        .request
+        .getPreviousSequencesList()
+        .equals(request.getPreviousSequencesList())) {
+      write.request = request;
     }
     write.futures.add(future);
     write.cancellations.add(cancellation);

@@ -84,6 +84,19 @@ class WriteOrderTest {
   }
 
   @SeededTest
+  void attemptWithoutAFailedPreviousWriteReplacesThePendingOne(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      WriteRequest write = createWrite(context, 2, createWrite(context, 1, null));
+      CompletableFuture<WriteResponse> first = context.getApi(1).write(write);
+      context.runFor(100);
+
+      var _ = context.getApi(1).write(write.toBuilder().clearPreviousSequences().build());
+
+      assertThat(context.waitFor(first).getOutcome()).isEqualTo(WRITE_OUTCOME_APPLIED);
+    }
+  }
+
+  @SeededTest
   void writeCannotFollowItself(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       WriteRequest write = createWrite(context, 1, null);
