@@ -12,6 +12,8 @@ changes. With two attempts on one stream, each refusal also caused another retry
 
 **Fix.** After a permanent refusal, the Java SDK retries no change, and waits for its other attempts. The refusal is definite if they are refused too.
 
+A client's first write was also hedged without need if it was sent between the first topology and its notification. It now sees that topology's leader.
+
 **Cost.** If such an attempt's node is silent, the unknown outcome is reported only when its stream or connection is replaced.
 
 **Left.** Python starts a second attempt only after 2 s without an answer to a probe, and then reports any error as an unknown outcome.

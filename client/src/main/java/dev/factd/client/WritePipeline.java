@@ -97,16 +97,22 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
 
   @Override
   public void onChange() {
+    updateLeader();
+    super.onChange();
+  }
+
+  private void updateLeader() {
     Topology topology = cluster.getTopology();
     if (topology.hasRootLeader() && topology.getRootLeader() != leaderId) {
       leaderId = topology.getRootLeader();
       leaderChangeNanos = System.nanoTime();
     }
-    super.onChange();
   }
 
   @Override
   void acceptCalls(Batch<PendingWrite> batch, List<PendingWrite> writes) {
+    // onChange follows a topology in a later task, and would make these writes look misrouted.
+    updateLeader();
     for (PendingWrite write : writes) {
       write.batch = batch;
       registerWrite(write);
