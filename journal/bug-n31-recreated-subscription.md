@@ -13,8 +13,7 @@ ones. An HTTP stream sends these ids as its event id, and checks `Last-Event-ID`
 rejected: a replica with a snapshot from before would disagree.
 
 **Cost.** Two new shard log operations, 8 bytes for each subscription in a snapshot, and a field in `ConsumeResponse`. Older subscriptions
-have id 0. Consumers of 0.4.0 ignore the field, and stay unprotected. A consumer that starts just after a recreation stops too if a deposed
-leader still sends it the old id.
+have id 0. Consumers of 0.4.0 ignore the field, and stay unprotected.
 
 **Tests.** `NoticeDeliveryTest.onlyARecreatedSubscriptionHasANewId`, `HttpApiTest.streamOfARecreatedSubscriptionEndsWithAnError`,
 `test_consumer_of_a_recreated_subscription_stops` in `conformance/test_sdk_faults.py`, and `subscriber.test.ts`.

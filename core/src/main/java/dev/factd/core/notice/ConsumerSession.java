@@ -5,12 +5,20 @@ import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.SubscriptionIdentity;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One consumer's stream to this node. Instances are compared by identity. */
 public final class ConsumerSession {
   final ConsumerHello hello;
   final Session.Sink<ConsumeResponse> sink;
+
+  /**
+   * The shards whose leader on this node has confirmed its leadership since the stream opened. It
+   * therefore knows every change of the subscription that the consumer can have seen before.
+   */
+  final Set<Integer> confirmedShards = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, Long> acknowledgedVersions = new ConcurrentHashMap<>();
   private final Map<Integer, Long> sentIds = new ConcurrentHashMap<>();
 

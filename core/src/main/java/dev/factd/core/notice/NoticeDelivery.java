@@ -110,15 +110,26 @@ public final class NoticeDelivery {
   }
 
   /**
-   * Repeats until a leadership check succeeds, so that a consumer of no subscription gets an error.
+   * Repeats until a leadership check succeeds, so that a new consumer is served, and a consumer of
+   * no subscription gets an error. A deposed leader may lack the subscription, or have a deleted
+   * one of that name.
    */
   private void checkConsumers(String name) {
     List<ConsumerSession> sessions = registry.getSessions(name);
-    if (!sessions.isEmpty() && !outbox.getSubscriptions().containsKey(name)) {
+    boolean exists = outbox.getSubscriptions().containsKey(name);
+    if (sessions.stream().anyMatch(session -> !exists || !isConfirmed(session))) {
       leadership.confirmLeadership(
-          () -> rejectUnknownConsumers(sessions),
+          () -> {
+            sessions.forEach(session -> session.confirmedShards.add(shard));
+            rejectUnknownConsumers(sessions);
+            loop.execute(() -> refreshFeed(name));
+          },
           () -> loop.schedule(CONSUMER_CHECK_RETRY_NANOS, () -> checkConsumers(name)));
     }
+  }
+
+  private boolean isConfirmed(ConsumerSession session) {
+    return session.confirmedShards.contains(shard);
   }
 
   /** No lease is granted while this is true. No notice is ever dropped. */
@@ -141,7 +152,8 @@ public final class NoticeDelivery {
     if (subscription != null && !deletedNames.contains(name)) {
       long now = loop.getNanoTime();
       NoticeFeed feed = feeds.computeIfAbsent(name, _ -> new NoticeFeed(shard, subscription, now));
-      List<ConsumerSession> sessions = registry.getSessions(name);
+      List<ConsumerSession> sessions =
+          registry.getSessions(name).stream().filter(this::isConfirmed).toList();
       sessions.forEach(session -> session.sendIdentity(shard, subscription.id()));
       feed.setConsumers(sessions, now);
       readyFeeds.add(feed);

@@ -125,6 +125,30 @@ class NoticeDeliveryTest {
     }
   }
 
+  @Test
+  void deposedLeaderDoesNotServeADeletedSubscriptionToANewConsumer() {
+    try (TestCluster context = new TestCluster(1)) {
+      SubscribeRequest request = subscribe(context, "cache", false);
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.runFor(100);
+      context.network.dropMessages(TestCluster.matchNode(SHARD_LEADER));
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      context.waitFor(
+          context.getApi(0).unsubscribe(UnsubscribeRequest.newBuilder().setName("cache").build()));
+      context.waitFor(context.getApi(0).subscribe(request));
+
+      assertThat(context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP).isLeader()).isTrue();
+      ManualConsumer consumer = new ManualConsumer(context, "cache", 1);
+      context.runFor(1_000);
+
+      assertThat(consumer.subscriptionIds).isEmpty();
+      assertThat(consumer.notices).isEmpty();
+      context.healNetwork();
+    }
+  }
+
   /** The node cannot know that the connection of the old stream is dead. */
   @Test
   void newStreamOfAConsumerReplacesItsOldOne() {
