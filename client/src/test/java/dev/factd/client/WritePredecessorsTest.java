@@ -61,7 +61,7 @@ class WritePredecessorsTest {
   void refusalFailsNoOtherWrite() {
     PendingWrite first = sendWrite(0, TIMEOUT_NANOS);
     PendingWrite second = sendWrite(1, TIMEOUT_NANOS);
-    sendWrite(2, TIMEOUT_NANOS);
+    var unused = sendWrite(2, TIMEOUT_NANOS);
 
     assertThat(failWrite(first, 3)).containsExactly(second);
     assertThat(failedWrites).isEmpty();
