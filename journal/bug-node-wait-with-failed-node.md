@@ -8,6 +8,9 @@
 
 **Fix.** One loop requires both conditions in the same poll. `split` also requires the shard count, and says that it waits for nodes.
 
+A further tester (a model) showed that `node remove` exited with 0 after a recovery had cancelled the removal. Every change now fails once the topology lacks it
+(`removalThatARecoveryCancelsFails`).
+
 **Cost.** One more poll for each command.
 
 **Test.** `RebalanceWaiterTest`, `InterruptedCommandTest.splitWaitsForNodesAfterAForcedMembership`.

@@ -90,9 +90,21 @@ public final class NodeCommand {
       return false;
     }
 
+    /** Whether {@code topology} has the change, finished or not. A recovery can cancel it. */
+    abstract boolean hasChange(Topology topology);
+
     /** A change that needs more nodes does not count as rebalancing. */
     boolean isApplied(Topology topology) {
       return true;
+    }
+
+    private boolean checkProgress(Topology topology) {
+      if (!hasChange(topology)) {
+        throw new CommandException(
+            ExitStatus.FAILURE,
+            "The change was accepted, but a recovery or another command has cancelled it.");
+      }
+      return isApplied(topology);
     }
 
     @Override
@@ -101,7 +113,7 @@ public final class NodeCommand {
       try {
         RebalanceWaiter waiter = createWaiter(client, null, this::printDiagnostic);
         Predicate<Topology> isComplete =
-            topology -> topology.getRevision() >= accepted.getRevision() && isApplied(topology);
+            topology -> topology.getRevision() >= accepted.getRevision() && checkProgress(topology);
         printNodes(
             client,
             isWaitSkipped ? accepted : waiter.waitUntilBalanced(isComplete, this::isAddedNode));
@@ -128,6 +140,11 @@ public final class NodeCommand {
     }
 
     @Override
+    boolean hasChange(Topology topology) {
+      return isStaying(topology, newNode.node.getId());
+    }
+
+    @Override
     boolean isAddedNode(int nodeId) {
       return nodeId == newNode.node.getId();
     }
@@ -144,6 +161,11 @@ public final class NodeCommand {
     Topology requestChange(FactdClient client) {
       return client.removeNode(nodeId);
     }
+
+    @Override
+    boolean hasChange(Topology topology) {
+      return !isStaying(topology, nodeId);
+    }
   }
 
   @Command(name = "replace", description = "Add one node and remove another.")
@@ -159,6 +181,11 @@ public final class NodeCommand {
     @Override
     Topology requestChange(FactdClient client) {
       return client.replaceNode(nodeId, newNode.toNodeInfo());
+    }
+
+    @Override
+    boolean hasChange(Topology topology) {
+      return !isStaying(topology, nodeId) && isStaying(topology, newNode.node.getId());
     }
 
     @Override
@@ -211,6 +238,11 @@ public final class NodeCommand {
       printNodes(client, waiter.waitUntilBalanced(_ -> true, _ -> true));
       return ExitStatus.OK;
     }
+  }
+
+  private static boolean isStaying(Topology topology, int nodeId) {
+    return topology.getNodesList().stream().anyMatch(node -> node.getId() == nodeId)
+        && !topology.getLeavingNodesList().contains(nodeId);
   }
 
   private static RebalanceWaiter createWaiter(

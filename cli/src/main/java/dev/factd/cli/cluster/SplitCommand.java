@@ -18,12 +18,14 @@ public final class SplitCommand extends NodeCommand.ChangeCommand {
           "The new shard count. Shards never merge. Default: double the founding count until there are 2 shards for each node.")
   private @Nullable Integer shardCount;
 
+  private int targetCount;
+
   @Override
   Topology requestChange(FactdClient client) {
     Topology accepted =
         client.splitShards(
             shardCount != null ? shardCount : chooseShardCount(client.getTopology()));
-    int targetCount = accepted.getTargetShardCount();
+    targetCount = accepted.getTargetShardCount();
     printDiagnostic(
         targetCount > accepted.getShardsCount()
             ? "Splitting into " + targetCount + " shards"
@@ -32,8 +34,13 @@ public final class SplitCommand extends NodeCommand.ChangeCommand {
   }
 
   @Override
+  boolean hasChange(Topology topology) {
+    return Math.max(topology.getShardsCount(), topology.getTargetShardCount()) >= targetCount;
+  }
+
+  @Override
   boolean isApplied(Topology topology) {
-    return topology.getShardsCount() >= topology.getTargetShardCount();
+    return topology.getShardsCount() >= targetCount;
   }
 
   /** Only after a whole round of splits do all shards have the same size. */

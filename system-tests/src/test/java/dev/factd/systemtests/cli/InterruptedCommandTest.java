@@ -122,6 +122,23 @@ class InterruptedCommandTest {
   }
 
   @Test
+  void removalThatARecoveryCancelsFails(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = startCluster(directory, 4)) {
+      cluster.getNode(3).kill();
+      RunningCommand command =
+          RunningCommand.start("node", "remove", "0", formatEndpoints(cluster));
+      command.waitForOutput("Rebalancing", 1);
+
+      cluster.getNodes().forEach(LocalNode::kill);
+      cluster.getNode(0).restart("--force-members=0,1");
+      cluster.getNode(1).restart("--force-members=0,1");
+
+      command.assertStatus(ExitStatus.FAILURE);
+      assertThat(command.output().toString()).contains("has cancelled it");
+    }
+  }
+
+  @Test
   void nodeAddWaitsForANodeThatCountsAsDead(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = startCluster(directory, 1, "--dead-node-timeout-ms", "1000")) {
       String endpoints = formatEndpoints(cluster);
