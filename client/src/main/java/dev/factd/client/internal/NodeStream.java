@@ -146,5 +146,9 @@ public abstract class NodeStream<Q, R extends Message> {
   public final void cancel() {
     isWritable = false;
     call.cancel("closed by the client", null);
+    if (withheldCount > 0) {
+      // Once the connection is lost, gRPC releases unread responses only by delivering them.
+      call.request(Integer.MAX_VALUE);
+    }
   }
 }

@@ -62,6 +62,8 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     isClosed = true;
     if (outbound != null) {
       outbound.cancel("the relayed call has ended", null);
+      // Once the connection is lost, gRPC releases unread responses only by delivering them.
+      outbound.request(Integer.MAX_VALUE);
     }
     Throwable cause = status.getCause();
     String description =

@@ -36,7 +36,9 @@ import dev.factd.server.security.Authorizer;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -58,15 +60,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -94,10 +96,25 @@ final class GrpcServerTest {
   private volatile long recoveryEpoch;
   private volatile long restoreRevision;
   private final Closer resources = Closer.create();
+  private final Queue<ClientCall<?, ?>> startedCalls = new ConcurrentLinkedQueue<>();
   private NodeApi node;
   private GrpcServer server;
   private ManagedChannel channel;
   private FactdGrpc.FactdBlockingV2Stub stub;
+
+  /**
+   * Lets the test drain its calls at its end. gRPC keeps the unread responses of a call whose
+   * connection has closed, even after a cancellation or the channel's shutdown.
+   */
+  private final class CallRecorder implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      ClientCall<Q, R> call = next.newCall(method, options);
+      startedCalls.add(call);
+      return call;
+    }
+  }
 
   @BeforeEach
   @SuppressWarnings("unchecked") // The casts follow the signatures of NodeApi.
@@ -140,6 +157,7 @@ final class GrpcServerTest {
         Grpc.newChannelBuilderForAddress(
                 "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+            .intercept(new CallRecorder())
             .build();
     resources.register(channel::shutdownNow);
     stub = FactdGrpc.newBlockingV2Stub(channel);
@@ -158,6 +176,7 @@ final class GrpcServerTest {
 
   @AfterEach
   void stopServer() throws IOException {
+    startedCalls.forEach(call -> call.request(Integer.MAX_VALUE));
     resources.close();
   }
 
@@ -319,38 +338,31 @@ final class GrpcServerTest {
         NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
             .usePlaintext()
             .flowControlWindow(1 << 16)
+            .intercept(new CallRecorder())
             .build();
     resources.register(slowChannel::shutdownNow);
     LookupRequest largeRequest = LookupRequest.newBuilder().addKeys("k".repeat(7 << 20)).build();
-    CompletableFuture<Status> firstStatus = new CompletableFuture<>();
+    // gRPC does not close a call that has unread responses, so the test watches the connection.
+    FactdGrpc.newBlockingV2Stub(slowChannel).lookup(createLookup(0, 0));
+    CompletableFuture<Void> disconnection = new CompletableFuture<>();
+    slowChannel.notifyWhenStateChanged(ConnectivityState.READY, () -> disconnection.complete(null));
     for (long sentBytes = 0;
-        sentBytes < WindowLimiter.MAX_UNREAD_BYTES * 2 && !firstStatus.isDone(); ) {
+        sentBytes < WindowLimiter.MAX_UNREAD_BYTES * 2 && !disconnection.isDone(); ) {
       // The call requests no message, so the node stops reading after its second request.
       var call = slowChannel.newCall(FactdGrpc.getStreamLookupsMethod(), CallOptions.DEFAULT);
-      call.start(
-          new ClientCall.Listener<>() {
-            @Override
-            public void onClose(Status status, Metadata trailers) {
-              firstStatus.complete(status);
-            }
-          },
-          new Metadata());
+      call.start(new ClientCall.Listener<>() {}, new Metadata());
       int expectedCount = lookupCount.get() + 1;
       call.sendMessage(createLookup(0, 4));
       await()
           .atMost(Duration.ofSeconds(30))
           .pollInterval(Duration.ofMillis(5))
-          .until(() -> lookupCount.get() >= expectedCount || firstStatus.isDone());
+          .until(() -> lookupCount.get() >= expectedCount || disconnection.isDone());
       call.sendMessage(createLookup(4, 1));
       call.sendMessage(largeRequest);
       sentBytes += largeRequest.getSerializedSize();
     }
 
-    // grpc-java reports UNKNOWN if a write is the first to find the connection closed.
-    assertThat(firstStatus.get(30, TimeUnit.SECONDS))
-        .satisfiesAnyOf(
-            status -> assertThat(status.getCode()).isEqualTo(Status.Code.UNAVAILABLE),
-            status -> assertThat(status.getCause()).isInstanceOf(ClosedChannelException.class));
+    assertThat(disconnection).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
