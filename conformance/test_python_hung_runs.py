@@ -3,7 +3,7 @@
 import pytest
 from factd import FactContext
 from factd._hung_runs import MAX_DISTINCT_RUN_COUNT, MIN_REFUSAL_S, HungRun, HungRuns
-from factd.v1.common_pb2 import KeyKind
+from factd.v1.common_pb2 import InputKey, KeyKind
 from factd.v1.work_pb2 import Input, Lease
 
 
@@ -33,3 +33,18 @@ def test_fact_that_hangs_for_any_inputs_is_refused_until_a_run_returns() -> None
         start_run(runs, 100, 0)
     runs.remove_run(run.context)
     start_run(runs, 100, 0)
+
+
+def test_comparison_reads_each_batch_of_the_hung_run_in_one_request() -> None:
+    requests: list[list[str]] = []
+
+    def fetch_inputs(keys: list[InputKey], unread_indexes: list[int]) -> list[Input]:
+        requests.append([key.key for key in keys])
+        return [Input(kind=key.kind, key=key.key) for key in keys]
+
+    hung_context = FactContext(Lease(), 1, fetch_inputs)
+    hung_context.read_evidence_records(["first", "second"])
+    hung_context.read_fact("third")
+
+    assert FactContext(Lease(), 1, fetch_inputs).repeat_reads(hung_context)
+    assert requests == [["first", "second"], ["third"]] * 2

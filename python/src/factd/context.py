@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterable, Sequence
+from itertools import groupby
 
 from factd._limits import BATCH_COUNT, check_key
 from factd.v1.common_pb2 import InputKey, KeyKind
@@ -28,7 +29,8 @@ class FactContext:
         self._inputs: list[Input] = []
         self._indexes: dict[tuple[KeyKind, str], int] = {}
         self._read_indexes: set[int] = set()
-        self._read_order: dict[int, None] = {}
+        # For each input, the count of those that were read before its batch.
+        self._read_order: dict[int, int] = {}
         self._thread_id = threading.get_ident()
         self._add_inputs(lease.inputs)
 
@@ -70,8 +72,12 @@ class FactContext:
 
     def repeat_reads(self, earlier: "FactContext") -> bool:
         """Return whether the inputs that another run has read are unchanged. It stops at the first difference."""
-        items = [earlier._inputs[index] for index in earlier._read_order.copy()]
-        return all(self._read_inputs(item.kind, [item.key]) == [item] for item in items)
+        read_order = earlier._read_order.copy()
+        for _, indexes in groupby(read_order, read_order.get):
+            batch = [earlier._inputs[index] for index in indexes]
+            if self._read_inputs(batch[0].kind, [item.key for item in batch]) != batch:
+                return False
+        return True
 
     def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
         if threading.get_ident() != self._thread_id:
@@ -81,7 +87,9 @@ class FactContext:
             self._read_indexes.update(self._indexes[item] for item in requested if item in self._indexes)
             missing_keys = [item[1] for item in dict.fromkeys(requested) if item not in self._indexes][:BATCH_COUNT]
             if not missing_keys:
-                self._read_order.update(dict.fromkeys(self._indexes[item] for item in requested))
+                batch_start = len(self._read_order)
+                for item in requested:
+                    self._read_order.setdefault(self._indexes[item], batch_start)
                 return [self._inputs[self._indexes[item]] for item in requested]
             for key in missing_keys:
                 check_key(key)

@@ -24,8 +24,8 @@ final class HungRuns {
 
   private static final int MAX_REFUSAL_SHIFT = 16;
 
-  /** {@code readInputs} returns the inputs in the order of the run's reads. */
-  record Run(Lease lease, Supplier<List<Input>> readInputs, long hungNanos) {}
+  /** {@code readBatches} returns the new inputs of each of the run's reads, in their order. */
+  record Run(Lease lease, Supplier<List<List<Input>>> readBatches, long hungNanos) {}
 
   private final ListMultimap<String, Run> runsByKey = ArrayListMultimap.create();
   private volatile int runCount;
@@ -80,9 +80,14 @@ final class HungRuns {
 
   /** Stops at the first difference, so it reads only what a deterministic function reads too. */
   private static boolean hasSameInputs(Run run, FactContext context) {
-    for (Input input : run.readInputs().get()) {
-      InputKey key = InputKey.newBuilder().setKind(input.getKind()).setKey(input.getKey()).build();
-      if (!context.readInputs(List.of(key)).get(0).equals(input)) {
+    for (List<Input> batch : run.readBatches().get()) {
+      List<InputKey> keys =
+          batch.stream()
+              .map(
+                  input ->
+                      InputKey.newBuilder().setKind(input.getKind()).setKey(input.getKey()).build())
+              .toList();
+      if (!context.readInputs(keys).equals(batch)) {
         return false;
       }
     }

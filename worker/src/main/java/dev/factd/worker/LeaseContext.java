@@ -48,6 +48,9 @@ final class LeaseContext implements FactContext {
   /** The lock of this object guards changes of this set and of {@code inputs} during a run. */
   private final Set<Integer> readOrder = new LinkedHashSet<>();
 
+  /** The positions in {@code readOrder} at which a call of {@link #readInputs} began to add. */
+  private final BitSet batchStarts = new BitSet();
+
   /** Covers the first {@code indexedCount} inputs. */
   private final Map<InputKey, Integer> indexesByKey = new HashMap<>();
 
@@ -71,7 +74,7 @@ final class LeaseContext implements FactContext {
       return;
     }
     Result.Builder result;
-    task.readInputs = this::listReadInputs;
+    task.readBatches = this::listReadBatches;
     task.computeStartNanos = System.nanoTime();
     task.runStartNanos = task.computeStartNanos;
     try {
@@ -166,11 +169,20 @@ final class LeaseContext implements FactContext {
     return recordReads(keys);
   }
 
-  private synchronized List<Input> listReadInputs() {
-    return readOrder.stream().map(inputs::get).toList();
+  private synchronized List<List<Input>> listReadBatches() {
+    List<List<Input>> batches = new ArrayList<>();
+    int position = 0;
+    for (int index : readOrder) {
+      if (batchStarts.get(position++)) {
+        batches.add(new ArrayList<>());
+      }
+      batches.get(batches.size() - 1).add(inputs.get(index));
+    }
+    return batches;
   }
 
   private synchronized List<Input> recordReads(List<InputKey> keys) {
+    batchStarts.set(readOrder.size());
     List<Input> foundInputs = new ArrayList<>(keys.size());
     for (InputKey key : keys) {
       int index = findIndex(key);

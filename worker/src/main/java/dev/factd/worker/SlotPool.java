@@ -83,7 +83,7 @@ final class SlotPool {
         thread.interrupt();
       } else if (nowNanos - interruptedNanos > INTERRUPT_TIMEOUT_NANOS) {
         LOGGER.warn("The function of key '{}' ignores the interrupt at its timeout", key);
-        hungRun = new HungRuns.Run(task.lease, task.readInputs, nowNanos);
+        hungRun = new HungRuns.Run(task.lease, task.readBatches, nowNanos);
         hungRuns.addRun(hungRun);
         replaceSlot();
       }

@@ -58,8 +58,8 @@ final class Task {
 
   int rerunCount;
 
-  /** Returns the inputs that the current run has read, in that order. Any thread may call it. */
-  volatile Supplier<List<Input>> readInputs = List::of;
+  /** Returns the new inputs of each read of the current run. Any thread may call it. */
+  volatile Supplier<List<List<Input>>> readBatches = List::of;
 
   /** The bytes of the result that count toward the {@link ResultBudget}. */
   int countedBytes;

@@ -46,7 +46,7 @@ class HungRunsTest {
     for (int version = 1; version <= HungRuns.MAX_DISTINCT_RUN_COUNT; version++) {
       assertThat(computeFact(LEASE, 0)).isEqualTo(VALUE);
       List<Input> inputs = List.of(Input.newBuilder().setVersion(version).build());
-      runs.addRun(new HungRuns.Run(LEASE, () -> inputs, 0));
+      runs.addRun(new HungRuns.Run(LEASE, () -> List.of(inputs), 0));
     }
 
     assertThatThrownBy(() -> computeFact(LEASE, 0)).hasMessageContaining("still running");

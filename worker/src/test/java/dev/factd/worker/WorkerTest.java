@@ -34,6 +34,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -607,6 +608,46 @@ class WorkerTest {
     grantLease(term + 1, 1, rate.setVersion(2).setValue(VALUE).build());
 
     assertThat(getResult(takeResults()).getValue()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void comparisonWithAHungRunReadsItsBatchInOneRequest() throws Exception {
+    List<Input> inputs =
+        Stream.of("first", "second")
+            .map(key -> Input.newBuilder().setKind(KeyKind.KEY_KIND_EVIDENCE).setKey(key).build())
+            .toList();
+    List<InputKey> keys =
+        inputs.stream()
+            .map(
+                input ->
+                    InputKey.newBuilder().setKind(input.getKind()).setKey(input.getKey()).build())
+            .toList();
+    FactFunction function =
+        context -> {
+          var unused = context.readInputs(keys);
+          starts.release();
+          Uninterruptibles.awaitUninterruptibly(finishGate);
+          return VALUE;
+        };
+    startWorker(registerWithShortTimeout(function), context -> VALUE);
+    grantLease(1, 1, inputs.toArray(Input[]::new));
+    starts.acquire();
+
+    // Leases are released until a new thread has the slot.
+    WorkRequest request;
+    long term = 1;
+    do {
+      grantLease(++term, 1);
+      request =
+          cluster
+              .work
+              .takeExchange(
+                  exchange ->
+                      exchange.request().getReadsCount() + exchange.request().getResultsCount() > 0)
+              .request();
+    } while (request.getReadsCount() == 0);
+
+    assertThat(request.getReads(0).getKeysList()).isEqualTo(keys);
   }
 
   @Test
