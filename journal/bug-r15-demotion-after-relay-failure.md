@@ -12,6 +12,8 @@
 | 44675523 | A voter was still demoted beside the kill. Its trace suggests a pause that outlasted the random faults. | It still stalls. The group has no majority of voters, which [demotion makes unavoidable](identity.md#a-dead-voter). |
 | 44950218 | "Second disk" was a wrong diagnosis. One candidate could win, but another with a faster clock always had the higher term. | Only the simulated Raft has this livelock, because it has no pre-votes. It passes once a replica defers to a newer log. |
 
+A later rerun on the same commits confirmed that all seven stall. With only the route's fix, switched on in the same way, six pass, now including 44675523, and 44950218 still stalls.
+
 **Fix.** A route leaves a relay that has itself been silent for 150 ms.
 
 **Failed attempt.** A scenario of five nodes with a killed relay kept the vote without the fix too, so it is no test. The seeds themselves have other schedules on this code.

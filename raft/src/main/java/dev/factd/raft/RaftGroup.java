@@ -87,12 +87,14 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   private void closeWithEpoch(Replica leader, long epoch) {
-    try (StateMachine.Snapshot state =
-        CompletableFuture.supplyAsync(() -> captureEpoch(epoch), definition.executor()).join()) {
-      if (state == null) {
-        leader.close();
-      } else {
-        leader.closeWithEpochSnapshot(epoch, state);
+    try {
+      // This waits for any regular snapshot, because only one capture may be open at a time.
+      leader.close();
+      try (StateMachine.Snapshot state =
+          CompletableFuture.supplyAsync(() -> captureEpoch(epoch), definition.executor()).join()) {
+        if (state != null) {
+          leader.saveEpochSnapshot(epoch, state);
+        }
       }
     } catch (IOException | InterruptedException e) {
       throw new CompletionException(e);

@@ -137,10 +137,8 @@ final class Replica {
     storage.log().shutdown();
   }
 
-  /** Closes the replica, and makes {@code state} the snapshot that starts {@code epoch}. */
-  void closeWithEpochSnapshot(long epoch, StateMachine.Snapshot state)
-      throws IOException, InterruptedException {
-    close();
+  /** Makes {@code state} the snapshot that starts {@code epoch}. Call it after {@link #close}. */
+  void saveEpochSnapshot(long epoch, StateMachine.Snapshot state) throws IOException {
     storage
         .snapshots()
         .saveSnapshot(

@@ -13,6 +13,7 @@ import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -182,6 +183,34 @@ class RejoinTest {
 
       cluster.waitForConvergence();
       assertThat(cluster.getLeaderTerm(cluster.waitForLeader())).isGreaterThan(CLOCK_MICROS);
+    }
+  }
+
+  /** The replay makes a regular snapshot due, whose write is slow. */
+  @Test
+  void epochWaitsUntilTheCaptureOfARegularSnapshotIsClosed() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startVoters();
+      cluster.commitValues(30, 100);
+      cluster.crashNodes(0);
+      cluster.settings =
+          cluster
+              .settings
+              .withMinimumSnapshotLogBytes(1024)
+              .withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS))
+              .withDiskFull(
+                  () -> {
+                    if (Thread.currentThread().getName().startsWith("raft-io")) {
+                      await().pollDelay(Duration.ofMillis(300)).until(() -> true);
+                    }
+                    return false;
+                  });
+      cluster.startNodes(0);
+
+      await()
+          .failFast(() -> !cluster.fatalErrors.isEmpty())
+          .until(() -> cluster.findLeader().isPresent());
+      assertThat(cluster.getState(0).getValues()).isEqualTo(cluster.committedValues);
     }
   }
 
