@@ -104,6 +104,23 @@ public final class FactRecord {
     return new FactRecord(hash, withdrawn, dictionary);
   }
 
+  /** Returns a copy in which {@code shift} has replaced the fact's own versions. */
+  FactRecord withShiftedVersions(VersionShift shift) {
+    ByteReader reader = new ByteReader(bytes, commitOffset);
+    reader.readVarint();
+    reader.readVarint();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeRaw(bytes, 0, commitOffset)
+            .writeVarint(shift.shiftVersion(version))
+            .writeVarint(shift.shiftVersion(version) - shift.shiftVersion(valueVersion))
+            .writeRaw(bytes, reader.getPosition(), getWithdrawalOffset() - reader.getPosition());
+    if (isWithdrawn()) {
+      writer.writeLong(shift.shiftVersion(getVersion()));
+    }
+    return new FactRecord(hash, writer.takeBytes(), dictionary);
+  }
+
   /** Replaces the annotations. The result has a stale mark. */
   public FactRecord withAnnotations(FactAnnotations annotations) {
     byte[] encoding = annotations.toByteArray();

@@ -7,7 +7,6 @@ import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
-import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -221,15 +220,23 @@ public final class FactStore {
    * replica's node later than this state, so every fact then gets a stale mark.
    */
   public void startEpoch(int shard, long epoch) {
-    long version = Math.max(epoch, outbox.getLastVersion() + 1);
-    outbox.appendNotices(
-        version,
-        NoticeBatch.newBuilder().setShard(shard).setLastVersion(version).build().toByteArray());
+    VersionShift shift = outbox.startEpoch(shard, epoch);
+    if (outbox.getLastVersion() > shift.epochVersion()) {
+      facts.collectAll().forEach(hash -> shiftVersions(hash, shift));
+    }
     resetTermOffset(epoch);
     long droppedThrough = evidence.getDroppedThrough();
     if (sweptRevision < droppedThrough) {
       facts.collectAll().forEach(this::markStale);
       recordSweep(droppedThrough);
+    }
+  }
+
+  private void shiftVersions(long hash, VersionShift shift) {
+    FactRecord record = getCopy(hash);
+    if (record != null && record.getVersion() > shift.confirmedVersion()) {
+      byte[] shifted = record.withShiftedVersions(shift).getBytes();
+      putFact(hash, shifted, 0, shifted.length);
     }
   }
 

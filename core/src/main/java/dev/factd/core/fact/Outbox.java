@@ -1,5 +1,8 @@
 package dev.factd.core.fact;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.protocol.Limits;
@@ -50,6 +53,9 @@ public final class Outbox {
   // In a snapshot, this bit of the last version says that a split state follows.
   private static final long SPLIT_FLAG = Long.MIN_VALUE;
 
+  // In a snapshot, this bit of the last version says that unconfirmedCount follows.
+  private static final long UNCONFIRMED_FLAG = 1L << 62;
+
   private final NoticeLog log;
   private final SortedMap<String, Subscription> subscriptions = new TreeMap<>();
   private final SortedSet<Subscription> subscriptionsByCursor =
@@ -62,6 +68,10 @@ public final class Outbox {
   private final VersionGaps gaps = new VersionGaps();
   private boolean isRestored;
   private long lastVersion;
+  // The number of last versions that no entry shows to be committed. See VersionShift.
+  private long unconfirmedCount;
+  // The log cannot be truncated, so reads skip the chunks that an epoch has appended again.
+  private final RangeSet<Long> replacedVersions = TreeRangeSet.create();
   // Any thread may read it.
   private volatile SplitState splitState = SplitState.NONE;
 
@@ -162,15 +172,42 @@ public final class Outbox {
   void setSplitState(SplitState state) {
     splitState = state;
     if (state.lastVersion() > lastVersion) {
-      appendNotices(
-          state.lastVersion(),
-          NoticeBatch.newBuilder()
-              .setShard(state.shard())
-              .setLastVersion(state.lastVersion())
-              .build()
-              .toByteArray());
+      skipVersionsThrough(state.shard(), state.lastVersion());
       trimLog();
     }
+  }
+
+  void setUnconfirmedCount(long versionCount) {
+    unconfirmedCount = versionCount;
+  }
+
+  /** Continues after {@code epoch}, with the unconfirmed notices under their shifted versions. */
+  VersionShift startEpoch(int shard, long epoch) {
+    long oldLastVersion = lastVersion;
+    VersionShift shift =
+        new VersionShift(lastVersion - unconfirmedCount, Math.max(epoch, lastVersion + 1));
+    lastVersion = shift.confirmedVersion();
+    skipVersionsThrough(shard, shift.epochVersion());
+    NoticeBatch batch = readStoredBatchAfter(shift.confirmedVersion());
+    while (batch != null && batch.getLastVersion() <= oldLastVersion) {
+      NoticeBatch shifted = shift.shiftBatch(batch);
+      appendNotices(shifted.getLastVersion(), shifted.toByteArray());
+      batch = readStoredBatchAfter(batch.getLastVersion());
+    }
+    replacedVersions.add(Range.openClosed(shift.confirmedVersion(), oldLastVersion));
+    lastVersion = shift.epochVersion() + unconfirmedCount;
+    unconfirmedCount = 0;
+    splitState = splitState.withLastVersion(shift.shiftVersion(splitState.lastVersion()));
+    for (Subscription subscription : List.copyOf(subscriptions.values())) {
+      advanceCursor(subscription.name(), shift.shiftVersion(subscription.cursor()));
+    }
+    return shift;
+  }
+
+  private void skipVersionsThrough(int shard, long version) {
+    appendNotices(
+        version,
+        NoticeBatch.newBuilder().setShard(shard).setLastVersion(version).build().toByteArray());
   }
 
   byte[] encodeSubscriptions() {
@@ -194,6 +231,14 @@ public final class Outbox {
   }
 
   @Nullable NoticeBatch readStoredBatchAfter(long version) {
+    NoticeBatch batch = parseChunkAfter(version);
+    while (batch != null && replacedVersions.contains(batch.getLastVersion())) {
+      batch = parseChunkAfter(batch.getLastVersion());
+    }
+    return batch;
+  }
+
+  private @Nullable NoticeBatch parseChunkAfter(long version) {
     byte[] chunk = log.readChunkAfter(version);
     try {
       return chunk == null ? null : NoticeBatch.parseFrom(chunk);
@@ -287,6 +332,7 @@ public final class Outbox {
     changes.evictThrough(baseVersion);
     isRestored = true;
     lastVersion = baseVersion;
+    unconfirmedCount = 0;
   }
 
   void destroy() {
@@ -306,12 +352,16 @@ public final class Outbox {
     copy.changes.copyFrom(changes);
     copy.subscriptions.putAll(subscriptions);
     copy.lastVersion = lastVersion;
+    copy.unconfirmedCount = unconfirmedCount;
+    copy.replacedVersions.addAll(replacedVersions);
     return copy;
   }
 
   /** Omits chunks trimmed since the capture: the log entries that trimmed them are committed. */
   void writeTo(DataOutputStream output) throws IOException {
-    output.writeLong(splitState.equals(SplitState.NONE) ? lastVersion : lastVersion | SPLIT_FLAG);
+    output.writeLong(
+        lastVersion | UNCONFIRMED_FLAG | (splitState.equals(SplitState.NONE) ? 0 : SPLIT_FLAG));
+    output.writeLong(unconfirmedCount);
     if (!splitState.equals(SplitState.NONE)) {
       byte[] encoding = splitState.encode();
       output.writeInt(encoding.length);
@@ -351,7 +401,8 @@ public final class Outbox {
 
   void readFrom(DataInputStream input) throws IOException {
     long header = input.readLong();
-    lastVersion = header & ~SPLIT_FLAG;
+    lastVersion = header & ~(SPLIT_FLAG | UNCONFIRMED_FLAG);
+    unconfirmedCount = (header & UNCONFIRMED_FLAG) != 0 ? input.readLong() : 0;
     if ((header & SPLIT_FLAG) != 0) {
       splitState = SplitState.decode(input.readNBytes(input.readInt()));
     }

@@ -34,6 +34,9 @@ public final class ShardEntry {
   private static final int REPLACE_SUBSCRIPTIONS = 31;
   private static final int CLEAR_FACTS = 32;
 
+  // Since format 3.
+  private static final int MARK_UNCONFIRMED = 40;
+
   private final ByteWriter writer = new ByteWriter();
 
   public void begin(long term, long ordinal) {
@@ -73,6 +76,13 @@ public final class ShardEntry {
 
   public void addNotices(NoticeBatch batch) {
     writer.writeVarint(NOTICES).writeVarint(batch.getLastVersion()).writeBytes(batch.toByteArray());
+  }
+
+  /** Records that the leader has not applied the last {@code versionCount} versions yet. */
+  public void markUnconfirmed(long versionCount) {
+    if (versionCount > 0) {
+      writer.writeVarint(MARK_UNCONFIRMED).writeVarint(versionCount);
+    }
   }
 
   public void subscribe(String name, String prefix, long requestId, boolean includesValues) {
@@ -131,6 +141,7 @@ public final class ShardEntry {
     store.advanceOrdinal(term, ordinal);
     prefetchFacts(new ByteReader(payload, reader.getPosition()), store);
     Outbox outbox = store.getOutbox();
+    outbox.setUnconfirmedCount(0);
     while (reader.hasRemaining()) {
       int operation = reader.readInt();
       switch (operation) {
@@ -157,6 +168,7 @@ public final class ShardEntry {
         case SET_SPLIT_STATE -> outbox.setSplitState(SplitState.decode(reader.readBytes()));
         case REPLACE_SUBSCRIPTIONS -> outbox.replaceSubscriptions(reader.readBytes());
         case CLEAR_FACTS -> store.clearFacts();
+        case MARK_UNCONFIRMED -> outbox.setUnconfirmedCount(reader.readVarint());
         default -> throw new IllegalStateException("unknown shard log operation " + operation);
       }
     }

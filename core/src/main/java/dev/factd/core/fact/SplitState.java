@@ -55,6 +55,10 @@ public record SplitState(
     return new SplitState(shard, map, termOffset, lastVersion, nextHandoff, minTermOffset);
   }
 
+  SplitState withLastVersion(long nextLastVersion) {
+    return new SplitState(shard, map, termOffset, nextLastVersion, handoff, minTermOffset);
+  }
+
   /** Returns the state of {@code parent} once it has frozen the last shard of {@code nextMap}. */
   public SplitState freezeChild(int parent, ShardMap nextMap, long frozenVersion) {
     return new SplitState(

@@ -289,6 +289,7 @@ public final class LeaderLog {
       return;
     }
     notices.drainTo(entry);
+    entry.markUnconfirmed(notices.getNextVersion() - 1 - store.getOutbox().getLastVersion());
     byte[] payload = entry.takeBytes();
     flushedNanos = loop.getNanoTime();
     openBatch.byteCount = payload.length;

@@ -25,6 +25,7 @@ final class RootLeader {
   private final WriteSequencer sequencer;
   private final ConsensusGroup group;
   private final EventLoop loop;
+  private final EvidenceTable table;
   private final Pacing pacing;
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
@@ -43,6 +44,7 @@ final class RootLeader {
     this.term = term;
     this.group = group;
     this.loop = loop;
+    this.table = state.table;
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
@@ -118,7 +120,10 @@ final class RootLeader {
     if (isStopped) {
       return;
     }
-    RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
+    RootEntry.Builder entry =
+        RootEntry.newBuilder()
+            .setFormatVersion(RootState.FORMAT_VERSION)
+            .setStableRevision(table.getRevision());
     long entryBytes = 0;
     while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
       List<LoggedWrite> writes = unsentGroups.remove();

@@ -359,8 +359,7 @@ public final class RootReplica implements StateMachine {
             .setGeneration(epoch)
             .setClusterUid(Layouts.isCommitted(layout) ? layout.getClusterUid() : foundingUid)
             .build();
-    state.table.setRecoveryEpoch(epoch);
-    state.table.setRevision(epoch);
+    state.startEpoch(epoch);
     publishReplacedState();
   }
 

@@ -32,6 +32,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       // A recovery may have lost the entry that dropped later tombstones.
       state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
+      state.confirmedRevision = header.getConfirmedRevision();
       state.history = history;
       state.layout = header.getLayout();
       state.holdPolicies.clear();
@@ -50,6 +51,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setRevision(state.table.getRevision())
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
+            .setConfirmedRevision(state.confirmedRevision)
             .setLayout(state.layout)
             .putAllHoldPolicies(state.holdPolicies)
             .build();

@@ -44,6 +44,12 @@ final class RootState {
   WriteHistory history = new WriteHistory();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
+  /**
+   * The last {@code stable_revision} in the log, or 0 if no entry since the last epoch has one. A
+   * recovery may commit later entries of a deposed leader, whose revisions other writes have had.
+   */
+  long confirmedRevision;
+
   // The rows of the entry being applied. Other threads read the table at any moment, and must
   // never see two values of a key with one version, so only a key's last row reaches it.
   private final Long2ObjectLinkedOpenHashMap<StagedRow> stagedRows =
@@ -104,9 +110,29 @@ final class RootState {
     if (isLayoutChange(entry)) {
       layout = entry.getLayout();
     }
+    confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
     return new Applied(changedHashes, responses);
+  }
+
+  /**
+   * Continues at the revision {@code epoch}. It becomes the version of the evidence that was
+   * written after {@link #confirmedRevision}, so that a condition on a lost value matches no other
+   * value.
+   */
+  void startEpoch(long epoch) {
+    table.setRecoveryEpoch(epoch);
+    if (confirmedRevision > 0) {
+      for (long hash : table.getRows().getRecords(KeyHash.EVIDENCE).collectAll()) {
+        RootRecord row = table.getRecord(hash);
+        if (row != null && !row.isDeleted() && row.writtenRevision() > confirmedRevision) {
+          table.put(hash, new RootRecord(row.key(), epoch, epoch, false, row.value()));
+        }
+      }
+    }
+    confirmedRevision = 0;
+    table.setRevision(epoch);
   }
 
   private WriteResponse applyWrite(long revision, LoggedWrite write, int writeIndex) {

@@ -142,9 +142,7 @@ public final class Subscriber {
       if (processedNotices.add(notice.toBuilder().clearValue().clearInputs().build())) {
         Long previous = lastVersions.put(notice.getKey(), notice.getVersion());
         Invariant.P4_NOTICE_IS_DELIVERED.check(
-            previous == null
-                || previous < notice.getVersion()
-                || cluster.getHistory().precedesRecovery(notice),
+            previous == null || previous < notice.getVersion(),
             () -> subscription + " first received " + notice + " after version " + previous);
         onNotice.accept(notice);
       }

@@ -159,8 +159,7 @@ public final class History {
   }
 
   /**
-   * Returns whether a recovery has followed the revision of {@code notice}. The notice may then be
-   * lost, or stem from a survivor's uncommitted entry whose version another commit has had.
+   * Returns whether a recovery has followed the revision of {@code notice}, and may have lost it.
    */
   public boolean precedesRecovery(Notice notice) {
     return revisionBeforeRecovery > 0

@@ -312,7 +312,7 @@ public final class RecordingNode implements NodeApi {
         Notice earlier = history.getNotices(notice.getKey()).put(notice.getVersion(), notice);
         history.checkInvariant(
             P4_NOTICE_IS_DELIVERED,
-            earlier == null || earlier.equals(notice) || history.precedesRecovery(notice),
+            earlier == null || earlier.equals(notice),
             () -> "one version has the notices " + earlier + " and " + notice);
         history.checkInvariant(
             P4_NOTICE_IS_DELIVERED,

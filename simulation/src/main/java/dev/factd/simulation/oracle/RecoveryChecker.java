@@ -97,11 +97,23 @@ public final class RecoveryChecker {
               .getCandidateValues(Key.ofEvidence(record.getKey()))
               .contains(decodeValue(record)),
           () -> record + " does not follow from the writes whose markers are in " + response);
+      writes.forEach(write -> checkVersionHasOneValue(record, write));
     }
     return (int)
         writes.stream()
             .filter(write -> write.response != null && !survivingWrites.contains(write))
             .count();
+  }
+
+  private static void checkVersionHasOneValue(EvidenceRecord record, History.Write write) {
+    WriteResponse response = write.response;
+    if (response != null && response.getVersion() == record.getVersion()) {
+      Map<String, Long> values = new HashMap<>();
+      applyWrite(write, values);
+      RECOVERY_REUSES_NO_NUMBER.check(
+          values.getOrDefault(record.getKey(), decodeValue(record)) == decodeValue(record),
+          () -> record + " has the version of " + write.request);
+    }
   }
 
   /** Returns the state after the surviving writes and all writes since the recovery. */

@@ -1,0 +1,112 @@
+package dev.factd.core.fact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardMap;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Version 1 is confirmed. The versions 2 and 3 are in the last entry of a deposed leader. */
+class VersionShiftTest {
+  private static final long EPOCH = 1_800_000_000_000_000L;
+
+  private final ShardEntry entry = new ShardEntry();
+  private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, entry::addWord);
+
+  @Test
+  void epochShiftsUnconfirmedNoticesRecordsAndCursorsAfterARestart() throws IOException {
+    FactStore store = reloadStore(createStoreWithUnconfirmedVersions());
+
+    store.startEpoch(0, EPOCH);
+
+    for (FactStore replica : List.of(store, reloadStore(store))) {
+      assertThat(listNoticeVersions(replica, "early")).containsExactly(1L, EPOCH + 1, EPOCH + 2);
+      assertThat(listNoticeVersions(replica, "late")).containsExactly(EPOCH + 2);
+      assertThat(replica.getOutbox().countVersionsAfter(0)).isEqualTo(3);
+      assertThat(Stream.of(1, 2, 3).map(version -> replica.getCopy(getHash(version)).getVersion()))
+          .containsExactly(1L, EPOCH + 1, EPOCH + 2);
+    }
+  }
+
+  @Test
+  void laterEntryConfirmsTheVersions() {
+    FactStore store = createStoreWithUnconfirmedVersions();
+    entry.begin(1, 2);
+    entry.advanceCursor("early", 1);
+    ShardEntry.apply(entry.takeBytes(), 1, store);
+
+    store.startEpoch(0, EPOCH);
+
+    assertThat(listNoticeVersions(store, "early")).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void unconfirmedFreezeCoversTheShiftedNotices() {
+    FactStore store = createStoreWithUnconfirmedVersions();
+    entry.begin(1, 2);
+    entry.setSplitState(SplitState.NONE.freezeChild(0, new ShardMap(1, 2), 3));
+    entry.markUnconfirmed(2);
+    ShardEntry.apply(entry.takeBytes(), 1, store);
+
+    store.startEpoch(0, EPOCH);
+
+    assertThat(store.getSplitState().lastVersion()).isEqualTo(EPOCH + 2);
+  }
+
+  private FactStore createStoreWithUnconfirmedVersions() {
+    entry.begin(1, 1);
+    entry.subscribe("early", "", 1, false);
+    withdrawFact(1);
+    withdrawFact(2);
+    entry.subscribe("late", "", 2, false);
+    withdrawFact(3);
+    entry.markUnconfirmed(2);
+    FactStore store = new FactStore(new EvidenceTable(), new TestNoticeLog());
+    ShardEntry.apply(entry.takeBytes(), 1, store);
+    return store;
+  }
+
+  private void withdrawFact(int version) {
+    String key = "quote/" + version;
+    Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
+    long hash = getHash(version);
+    entry.putFact(hash, encoder.create(hash, definition, 0).withWithdrawal(version));
+    Notice.Builder notice = Notice.newBuilder().setKey(key).setVersion(version);
+    entry.addNotices(NoticeBatch.newBuilder().addNotices(notice).setLastVersion(version).build());
+  }
+
+  private static long getHash(int version) {
+    return KeyHash.of(KeyHash.FACT, "quote/" + version);
+  }
+
+  private static List<Long> listNoticeVersions(FactStore store, String subscriptionName) {
+    Outbox outbox = store.getOutbox();
+    List<Long> versions = new ArrayList<>();
+    long cursor = outbox.getSubscriptions().get(subscriptionName).cursor();
+    while (cursor < outbox.getLastVersion()) {
+      NoticeBatch batch = outbox.readBatchAfter(cursor);
+      batch.getNoticesList().forEach(notice -> versions.add(notice.getVersion()));
+      cursor = batch.getLastVersion();
+    }
+    return versions;
+  }
+
+  private static FactStore reloadStore(FactStore store) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (var snapshot = store.captureSnapshot()) {
+      snapshot.writeTo(output);
+    }
+    return FactStore.readSnapshot(
+        new ByteArrayInputStream(output.toByteArray()), new EvidenceTable(), new TestNoticeLog());
+  }
+}
