@@ -53,8 +53,11 @@ public final class ShardFounding {
    * without their facts. Those, and a pending shard, get new replicas if no member has one.
    */
   public static ClusterLayout acceptLoss(ClusterLayout layout, List<Integer> acceptedShards) {
+    // One recovery may start several epochs, and only the first has the operator's list.
     ClusterLayout.Builder next =
-        layout.toBuilder().clearAcceptedLossShards().addAllAcceptedLossShards(acceptedShards);
+        layout.toBuilder()
+            .addAllAcceptedLossShards(
+                Layouts.subtract(acceptedShards, layout.getAcceptedLossShardsList()));
     int routedCount = Layouts.getShardMap(layout).shardCount();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       if (shard < routedCount && !acceptedShards.contains(shard)) {

@@ -65,6 +65,14 @@ class ShardFoundingTest {
   }
 
   @Test
+  void acceptedLossOutlastsAFurtherEpoch() {
+    ClusterLayout accepted = forceFirstNode(createLayout().build(), 1);
+
+    assertThat(ShardFounding.acceptLoss(accepted, List.of())).isEqualTo(accepted);
+    assertThat(ShardFounding.acceptLoss(accepted, List.of(1))).isEqualTo(accepted);
+  }
+
+  @Test
   void termAheadOfTheClockOutlivesTheLossOfItsShard() {
     long doubledTerm = 3_600_000_000_000_000L;
     ClusterLayout split = createLayout().setFoundingShardCount(1).build();
