@@ -211,7 +211,8 @@ public final class LeaderLog {
       long publicTerm = term + store.getSplitState().termOffset();
       return RecoveryEpoch.isBetween(record.getVersion(), Math.min(publicTerm, getNextVersion()));
     }
-    return record.isCommitted() || record.getDefinitionRevision() < store.getRecoveryEpoch();
+    // The key may have had a commit before its present definition.
+    return record.isCommitted() || store.getRecoveryEpoch() > 0;
   }
 
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */
