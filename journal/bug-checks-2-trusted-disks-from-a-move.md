@@ -1,11 +1,18 @@
-# Trusted disks from a move can leave a shard without a leader (open)
+# Trusted disks from before a move left a shard without a leader
 
 **Found by** the simulation's recovery phase, in 3 of 2,450 recoveries.
 
-**How it shows.** Most nodes start with `--trust-disk` on old copies that were taken while a replica moved. The shard then waits for a leader for ever.
-`--force-members` with all nodes ends the wait.
+**Symptom.** Most nodes started with `--trust-disk` on old copies. A shard then waited for a leader for ever, and its status named no remedy.
 
-**Cause.** The recovered layout names the entry that ended the move, and the replicas wait for it, although no disk has it. Or the layout has lost
-the move, and the newest log waits for a voter that has put its files aside.
+**Cause.** The recovered layout named the entry that had ended a move. Every replica took it as its lower bound, although no disk had it.
+[The opposite case](bug-t2-operator-6-lost-move.md) is a move that only the shard's log has kept.
 
-**Test.** `RecoveryEpochTest.trustedShardLogsFromBeforeAMoveElectALeader`, an expected failure. Random seeds continue with `--force-members` after 15 s.
+**Fix.** A majority of the layout's voters stored that entry. If a majority reports that it lacks the entry, a trusted replica with a log stops waiting for it.
+It still waits for any real log that has it. Without the flag, or if the old voters are gone, the status names `--force-members`.
+
+**Rejected.** Ignoring the entry on every trusted disk. Spin finds that a lagging replica and a reopened one then lose committed entries, although no disk is old (`NO_PROOF_OF_LOST_MOVE`).
+
+**Cost.** One field in the reply to a position query.
+
+**Tests.** `RecoveryEpochTest.trustedShardLogsFromBeforeAMoveElectALeader` and `shardLogsFromBeforeAMoveWaitWithoutAFlagAndNameTheRemedy`, and the Spin scenario `TRUST`.
+A random seed continues with `--force-members` only if a status names it.

@@ -18,6 +18,9 @@
  *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
  *   REMOVED      node 3 has replaced node 2 while node 0 was cut off; node 2 starts on an empty disk
  *   SENDER_BARRIER  with REMOVED: a rule that the product lacks; see journal/bug-r5-wiped-removed-node.md
+ *   TRUST        node 3 has replaced node 2 while node 0 lagged; node 2 has been opened again, and has
+ *                copied one entry; any node may start with --trust-disk, and no disk is old
+ *   LOST_MOVE    with TRUST: every disk is a copy from before that move
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -259,6 +262,32 @@ inline query_positions() {
   fi
 }
 
+/* The layout names REMOVAL_ENTRY, which is a lower bound unless most of its voters lack it. */
+inline trust_disk() {
+  select (chosen : 0 .. ALL_NODES);
+  responders = chosen | BIT(node);
+  chosen = 0;
+  FOR_EACH_NODE {
+    chosen = chosen | (POSITION(last_entry[other]) < POSITION(REMOVAL_ENTRY) -> BIT(other) : 0);
+    best = (HAS(responders & voters[REMOVAL_ENTRY], other) &&
+            POSITION(last_entry[other]) > POSITION(best) -> last_entry[other] : best)
+  }
+  if
+#ifdef NO_PROOF_OF_LOST_MOVE
+  :: true
+#elif !defined(NO_LOST_MOVE_RULE)
+  :: IS_MAJORITY(chosen & responders, voters[REMOVAL_ENTRY])
+#endif
+  :: else -> best = (POSITION(best) < POSITION(REMOVAL_ENTRY) -> REMOVAL_ENTRY : best)
+  fi;
+#ifdef LOST_MOVE
+  /* With every reply, the replica waits for no entry that no disk has. */
+  assert(responders != ALL_NODES || best != REMOVAL_ENTRY);
+#endif
+  lower_bound[node] = best;
+  querying = querying & ~BIT(node)
+}
+
 inline force_members() {
   restart_nodes(ALL_NODES);
   querying = querying & ~BIT(0);
@@ -294,6 +323,18 @@ active proctype run_group() {
     last_entry[2] = 0; term[2] = 0; without_layout = BIT(2);
     node = 0;
 #endif
+#ifdef TRUST
+    node = 1;
+    append_entry(ALL_NODES & ~BIT(2), FOUNDERS);
+    append_entry(ALL_NODES & ~BIT(2), 0);
+#ifdef LOST_MOVE
+    last_entry[1] = 1;
+#else
+    committed_entry = REMOVAL_ENTRY; last_entry[3] = REMOVAL_ENTRY;
+#endif
+    restart_nodes(ALL_NODES);
+    node = 0;
+#endif
 #ifdef FORCE
     force_members();
 #endif
@@ -320,13 +361,19 @@ end:
           restart_count++;
           if :: best = BIT(node) :: best = ALL_NODES fi;
           restart_nodes(best);
+#ifdef TRUST
+       :: HAS(querying, node) -> trust_disk()
+#else
           damage_disk()
+#endif
        :: HAS(without_layout, node) -> receive_layout()
        :: HAS(never_opened, node) ->
           never_opened = never_opened & ~BIT(node);
           querying = querying & ~BIT(node);
           term[node] = (term[node] == 0 -> 1 : term[node])
+#ifndef TRUST
        :: HAS(querying & ~without_layout & ~never_opened, node) -> query_positions()
+#endif
        :: else
        fi;
        FOR_EACH_NODE {

@@ -143,6 +143,7 @@ final class RejoinDriver implements Rejoin.Host {
             .addAllEarlierVoters(state.earlierVoters())
             .setIsEmpty(reply.isEmpty())
             .setIsRestored(reply.isRestored())
+            .setIsLogOlder(reply.isLogOlder())
             .addAllFencedNodes(reply.fencedNodes())
             .build());
   }
@@ -162,7 +163,12 @@ final class RejoinDriver implements Rejoin.Host {
         .onReply(
             senderId,
             new PositionReply(
-                reply.getQueryId(), state, reply.getIsEmpty(), reply.getIsRestored(), fencedNodes));
+                reply.getQueryId(),
+                state,
+                reply.getIsEmpty(),
+                reply.getIsRestored(),
+                reply.getIsLogOlder(),
+                fencedNodes));
     publishState();
   }
 

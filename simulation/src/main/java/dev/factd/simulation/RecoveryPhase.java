@@ -9,6 +9,8 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ReplicaStatus;
+import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.ClientTransport;
@@ -33,6 +35,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes a converged cluster lose writes, and recovers it with --force-members or --trust-disk. The
@@ -111,7 +114,11 @@ final class RecoveryPhase {
             || damagedDiskCount > cluster.getSettings().replicaCount() / 2,
         () -> "--force-members has lost a write that a survivor had");
     if (!isForced && hasLayoutChanged && !becomesReady()) {
-      // Old disks from a move or a split may leave a shard without a possible leader.
+      // Old disks from a move or a split may lack most replicas of a group.
+      List<String> details = listRecoveryDetails();
+      Invariant.CLUSTER_CONVERGES.checkProgress(
+          details.stream().anyMatch(detail -> detail.contains("--force-members")),
+          () -> "--trust-disk does not finish, and no status names a remedy: " + details);
       isForced = true;
       survivorIds.addAll(lostNodeIds);
       checker.checkHistory();
@@ -132,6 +139,17 @@ final class RecoveryPhase {
       scheduler.runFor(100 * MILLISECOND);
     }
     return scheduler.getTimeNanos() < endNanos;
+  }
+
+  private List<String> listRecoveryDetails() {
+    return convergence.fetchStatuses().stream()
+        .flatMap(
+            status ->
+                Stream.concat(
+                    Stream.of(status.getRoot()),
+                    status.getShardsList().stream().map(ShardStatus::getReplica)))
+        .map(ReplicaStatus::getRecoveryDetail)
+        .toList();
   }
 
   private static boolean hasLostShard(NodeStatus status) {

@@ -7,6 +7,7 @@ import java.util.Set;
  *
  * @param isEmpty whether the sender's storage is new, and has not yet taken part in the group
  * @param isRestored whether {@code state} covers all that the sender did before its last restart
+ * @param isLogOlder whether {@code state} has the known members' position, which the log lacks
  * @param fencedNodes the nodes whose requests the sender refuses
  */
 public record PositionReply(
@@ -14,4 +15,5 @@ public record PositionReply(
     ReplicaState state,
     boolean isEmpty,
     boolean isRestored,
+    boolean isLogOlder,
     Set<Integer> fencedNodes) {}

@@ -100,6 +100,10 @@ public final class Rejoin {
   private boolean isEmpty;
   private boolean isRestored;
   private boolean isNewGroup;
+
+  /** Whether most of {@code knownMembers} lack the entry that they committed, so a disk is old. */
+  private boolean isKnownEntryLost;
+
   private @Nullable LogPosition firstLeaderPosition;
 
   /**
@@ -168,7 +172,12 @@ public final class Rejoin {
   public PositionReply answerQuery(PositionQuery query) {
     query.nodesToFence().forEach(this::fenceNode);
     return new PositionReply(
-        query.id(), readKnownState(), isEmpty, isRestored(), Set.copyOf(fences.keySet()));
+        query.id(),
+        readKnownState(),
+        isEmpty,
+        isRestored(),
+        isLogOlder(),
+        Set.copyOf(fences.keySet()));
   }
 
   public void onReply(int senderId, PositionReply reply) {
@@ -184,6 +193,9 @@ public final class Rejoin {
         reply.fencedNodes().forEach(this::fenceNode);
       }
       round.getReplies().put(senderId, reply);
+      isKnownEntryLost |=
+          round.hasMatchingMajority(
+              knownMembers.members().voters(), isLogOlder(), this::lacksKnownEntry);
       // At the same position, a real log shows a demotion that knownMembers does not.
       int order = state.lastEntry().compareTo(newestState.lastEntry());
       if (order > 0 || (order == 0 && reply.isRestored())) {
@@ -265,9 +277,14 @@ public final class Rejoin {
   public String describeWait() {
     if (lowerBound != null) {
       LogPosition target = getCatchUpTarget();
-      return target == null
-          ? "waiting for a leader among nodes " + host.readState().membership().listAllVoters()
-          : "catching up to log index " + target.index();
+      if (target != null) {
+        return "catching up to log index " + target.index();
+      }
+      return "waiting for a leader among nodes "
+          + host.readState().membership().listAllVoters()
+          + (isKnownEntryLost && isLogOlder()
+              ? "; most replicas lack log entries that the layout names; put their current disks back, or see --force-members"
+              : "");
     }
     if (isForced() && round.listSilentNodes(listParticipants()).isEmpty() && isLogLost()) {
       return "no node that --force-members lists has a log, but the shard had one; put a disk back, restore a backup, or see --accept-loss";
@@ -301,6 +318,23 @@ public final class Rejoin {
         isLogOlder ? Set.of() : state.earlierVoters());
   }
 
+  private boolean isLogOlder() {
+    return !host.readState().lastEntry().isAtLeast(getKnownPosition());
+  }
+
+  private boolean lacksKnownEntry(PositionReply reply) {
+    int order = reply.state().lastEntry().compareTo(knownMembers.position());
+    return order < 0 || (order == 0 && reply.isLogOlder());
+  }
+
+  /** Returns whether this log counts as current, although it is older than {@code knownMembers}. */
+  private boolean isOlderLogTrusted() {
+    return override.isDiskTrusted()
+        && isKnownEntryLost
+        && isLogOlder()
+        && !host.readState().lastEntry().equals(LogPosition.EMPTY);
+  }
+
   /** Survivors must go on with the best log that they have, even if it lacks committed entries. */
   private LogPosition getKnownPosition() {
     return isForced() ? LogPosition.EMPTY : knownMembers.position();
@@ -326,6 +360,9 @@ public final class Rejoin {
       startRound(null, silentVoters);
     } else if (!round.getQuery().nodesToFence().isEmpty()) {
       startRound(null, Set.of());
+    } else if (lowerBound != null && isOlderLogTrusted()) {
+      // The other voters may have started after the trust timeout.
+      setLowerBound(newestState.membership(), round);
     }
   }
 
@@ -490,14 +527,17 @@ public final class Rejoin {
 
   private void setLowerBound(Membership membership, QueryRound... rounds) {
     long term = Math.max(recoveryTerm, readKnownState().term());
-    LogPosition position = getKnownPosition();
+    boolean isOlderLogTrusted = isOlderLogTrusted();
+    LogPosition position = isOlderLogTrusted ? LogPosition.EMPTY : getKnownPosition();
     for (QueryRound completedRound : rounds) {
       // Only voters count: a learner may hold entries that no possible leader has.
       for (int voter : membership.listAllVoters()) {
         PositionReply reply = completedRound.getReplies().get(voter);
         if (reply != null) {
           term = Math.max(term, reply.state().term());
-          position = LogPosition.max(position, reply.state().lastEntry());
+          if (!(isOlderLogTrusted && reply.isLogOlder() && lacksKnownEntry(reply))) {
+            position = LogPosition.max(position, reply.state().lastEntry());
+          }
         }
       }
     }

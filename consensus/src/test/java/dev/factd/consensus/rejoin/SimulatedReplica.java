@@ -148,6 +148,7 @@ final class SimulatedReplica implements Rejoin.Host {
             : state,
         reply.isEmpty(),
         reply.isRestored() || defect == Defect.COUNTS_UNRESTORED_REPLIES,
+        reply.isLogOlder(),
         reply.fencedNodes());
   }
 

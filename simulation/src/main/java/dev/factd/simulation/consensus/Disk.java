@@ -2,11 +2,14 @@ package dev.factd.simulation.consensus;
 
 import dev.factd.core.wire.ClusterLayout;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The durable state of one node, by group id. A new disk is empty. */
 public final class Disk {
   final Map<Integer, RaftLog> logs = new TreeMap<>();
+  final Set<Integer> quarantinedGroupIds = new TreeSet<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
   /**

@@ -308,6 +308,7 @@ public final class Replica implements ConsensusGroup {
 
     @Override
     public void sendQuery(int receiverId, PositionQuery query) {
+      consensus.queryQuarantinedReplica(nodeId, receiverId, groupId, query);
       sendMessage(
           receiverId,
           peer -> {

@@ -3,10 +3,14 @@ package dev.factd.simulation.consensus;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.PositionQuery;
+import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
@@ -42,6 +46,8 @@ public final class SimulatedConsensus {
   final RaftSettings settings;
   private final Network network;
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
+  // The replicas that a running node has quarantined, and has not opened again.
+  private final Set<Address> quarantinedAddresses = new HashSet<>();
   private final Map<Integer, Disk> disks = new HashMap<>();
   private final Map<Integer, Group> groups = new TreeMap<>();
   private boolean mayHaveLostEntries;
@@ -97,6 +103,14 @@ public final class SimulatedConsensus {
         if (replica != null) {
           replica.close();
         }
+        Address address = new Address(nodeId, groupId);
+        if (hasLog(nodeId, groupId)) {
+          getDisk(nodeId).quarantinedGroupIds.add(groupId);
+        }
+        if (getDisk(nodeId).quarantinedGroupIds.contains(groupId)
+            && quarantinedAddresses.add(address)) {
+          process.addCrashListener(() -> quarantinedAddresses.remove(address));
+        }
         deleteGroup(groupId);
       }
 
@@ -143,6 +157,7 @@ public final class SimulatedConsensus {
                 () -> new Applier(scheduler, settings, log, loop, stateMachine, executor));
         Address address = new Address(nodeId, groupId);
         replicas.put(address, replica);
+        quarantinedAddresses.remove(address);
         process.addCrashListener(() -> replicas.remove(address));
         openListener.accept(replica);
         if (neverOpenedGroupIds.remove(groupId)) {
@@ -199,6 +214,7 @@ public final class SimulatedConsensus {
   public Disk copyDisk(int nodeId) {
     Disk copy = new Disk();
     copy.layout = getDisk(nodeId).layout;
+    copy.quarantinedGroupIds.addAll(getDisk(nodeId).quarantinedGroupIds);
     getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyLog()));
     return copy;
   }
@@ -220,6 +236,17 @@ public final class SimulatedConsensus {
             receiver.submitTask(() -> handler.accept(receiver));
           }
         });
+  }
+
+  /** Answers as an empty replica if {@code receiverId} has quarantined its replica of the group. */
+  void queryQuarantinedReplica(int senderId, int receiverId, int groupId, PositionQuery query) {
+    if (quarantinedAddresses.contains(new Address(receiverId, groupId))) {
+      Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
+      ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
+      PositionReply reply = new PositionReply(query.id(), state, true, false, false, Set.of());
+      sendMessage(
+          receiverId, senderId, groupId, sender -> sender.rejoin.onReply(receiverId, reply));
+    }
   }
 
   void removeReplica(int nodeId, int groupId) {

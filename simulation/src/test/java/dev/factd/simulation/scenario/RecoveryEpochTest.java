@@ -1,33 +1,35 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
-import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.RecoveryChecker;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries may lose writes, so these tests do not close the cluster, which runs the oracle. */
 class RecoveryEpochTest {
   @Test
-  @ExpectedToFail(
-      value = "A recovery commits a survivor's uncommitted entries with their old versions",
-      withExceptions = OpenBugException.class)
   void recoveryGivesNoVersionASecondNotice() {
     TestCluster context = new TestCluster(1);
     context.defineQuote();
@@ -51,14 +53,109 @@ class RecoveryEpochTest {
     context.waitUntilReady(SHARD_LEADER);
 
     List<Notice> notices = context.collectNotices("quote");
-    assertBugIsFixed(() -> assertThat(notices).contains(committed));
+    assertThat(notices).hasSize(2).startsWith(committed);
+    assertThat(context.lookupFact(SHARD_LEADER, "quote").getVersion())
+        .isEqualTo(notices.getLast().getVersion());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Trusted replicas wait for the entry that ended a move, although no disk has it",
-      withExceptions = OpenBugException.class)
-  void trustedShardLogsFromBeforeAMoveElectALeader() {
+  void factThatIsRedefinedAfterTheLossOfItsFirstCommitIsWithdrawn() {
+    TestCluster context = new TestCluster(1);
+    context.defineQuote();
+    context.runFor(100);
+    Disk oldDisk = context.cluster.getConsensus().copyDisk(0);
+    ManualWorker oldWorker = new ManualWorker(context, SHARD_LEADER);
+    assertThat(oldWorker.commitJob(oldWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    assertThat(context.collectNotices("quote")).hasSize(1);
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    context.cluster.getConsensus().replaceDisk(0, oldDisk);
+    context.cluster.startWithRecoveryFlag(0, Set.of(0));
+    context.waitUntilReady(0);
+
+    context.redefineFact("quote");
+    context.runFor(100);
+    ManualWorker worker = new ManualWorker(context, 0);
+    context.waitFor(
+        worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+
+    assertThat(context.collectNotices("quote"))
+        .extracting(Notice::getIsWithdrawn)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void versionOfALostWriteSatisfiesNoCondition() {
+    TestCluster context = new TestCluster(1);
+    long keptVersion = context.putEvidence("kept", 1).getVersion();
+    context.runFor(100);
+    context.network.dropMessages(matchNode(0));
+    // The deposed leader appends one entry for each key, so one of them has the lost revision.
+    List<String> keys = List.of("first", "second", "third", "fourth");
+    WriteRequest.Builder lostWrite = WriteRequest.newBuilder();
+    for (String key : keys) {
+      var _ = context.getApi(0).write(context.createWrite(Writer.createPut(key, 1)));
+      context.runFor(20);
+      lostWrite.addChanges(Writer.createPut(key, 2));
+    }
+    context.electLeader(ROOT_GROUP, 1);
+    long lostVersion =
+        context
+            .waitFor(context.getApi(1).write(context.writer.assignWriteId(lostWrite)))
+            .getVersion();
+    assertThat(lostVersion).isLessThanOrEqualTo(keptVersion + keys.size());
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    context.healNetwork();
+
+    context.cluster.startWithRecoveryFlag(0, Set.of(0));
+    context.waitUntilReady(0);
+
+    for (String key : keys) {
+      long version = context.getEvidence(key).getVersion();
+      assertThat(putIfVersion(context, key, lostVersion))
+          .isEqualTo(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED);
+      assertThat(version).isPositive();
+      assertThat(putIfVersion(context, key, version)).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
+    }
+    assertThat(context.getEvidence("kept").getVersion()).isEqualTo(keptVersion);
+  }
+
+  private static WriteOutcome putIfVersion(TestCluster context, String key, long version) {
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .addChanges(Writer.createPut(key, 3))
+            .addConditions(Condition.newBuilder().setKey(key).setVersion(version));
+    return context
+        .waitFor(context.getApi(0).write(context.writer.assignWriteId(request)))
+        .getOutcome();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000})
+  void trustedShardLogsFromBeforeAMoveElectALeader(int startIntervalMillis) {
+    TestCluster context = stopWithShardLogsFromBeforeAMove();
+
+    for (int nodeId : List.of(0, 3, 1)) {
+      context.cluster.startWithRecoveryFlag(nodeId, Set.of());
+      context.runFor(startIntervalMillis);
+    }
+
+    List.of(0, 1, 3).forEach(context::waitUntilReady);
+    assertThat(context.lookupFact(3, "quote").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+  }
+
+  @Test
+  void shardLogsFromBeforeAMoveWaitWithoutAFlagAndNameTheRemedy() {
+    TestCluster context = stopWithShardLogsFromBeforeAMove();
+
+    List.of(0, 1, 3).forEach(context.cluster::startNode);
+    context.runFor(20_000);
+
+    assertThat(context.getStatus(0).getShards(0).getReplica().getRecoveryDetail())
+        .contains("lack log entries that the layout names", "--force-members");
+  }
+
+  /** Node 3 has replaced node 2. The root logs have that move, and no shard log has it. */
+  private static TestCluster stopWithShardLogsFromBeforeAMove() {
     TestCluster context = TestCluster.startWithSpareNode(1, 3);
     SimulatedConsensus consensus = context.cluster.getConsensus();
     context.defineQuote();
@@ -79,12 +176,6 @@ class RecoveryEpochTest {
         (nodeId, oldDisk) ->
             consensus.replaceDisk(
                 nodeId, consensus.copyDisk(nodeId).replaceLog(SHARD_GROUP, oldDisk)));
-
-    List.of(0, 1, 3).forEach(nodeId -> context.cluster.startWithRecoveryFlag(nodeId, Set.of()));
-    context.runFor(60_000);
-
-    NodeStatus status = context.getStatus(0);
-    assertThat(status.getTopology().hasRootLeader()).isTrue();
-    assertBugIsFixed(() -> assertThat(status.getIsReady()).isTrue());
+    return context;
   }
 }
