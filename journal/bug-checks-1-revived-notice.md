@@ -14,6 +14,7 @@ In a shard, those notices, records and cursors move above the epoch, in their or
 | --- | --- |
 | Drop the notices | The same log may have been committed, and a recovery that loses nothing would then lose notices. |
 | Renumber everything | A subscriber would get its whole backlog under new versions, and every evidence row would be rewritten. |
+| Renumber a commit that is current | The first version did. A node that starts late can begin a shard's epoch after the root group's last one. In 1 of about 3,600 random recoveries, a lagging replica then returned the old version as VALID after the notice of the new one. |
 | Renumber deletes and redefinitions in the root group | A repeated delete would remove a fact that was defined after it. |
 
 **Cost.** A few bytes in each log entry and snapshot of format 3. An epoch reads the group's records once. If the last entries were committed after all, a subscriber may get

@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
@@ -8,6 +9,8 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.ShardMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -220,10 +223,7 @@ public final class FactStore {
    * replica's node later than this state, so every fact then gets a stale mark.
    */
   public void startEpoch(int shard, long epoch) {
-    VersionShift shift = outbox.startEpoch(shard, epoch);
-    if (outbox.getLastVersion() > shift.epochVersion()) {
-      facts.collectAll().forEach(hash -> shiftVersions(hash, shift));
-    }
+    shiftVersions(shard, epoch);
     resetTermOffset(epoch);
     long droppedThrough = evidence.getDroppedThrough();
     if (sweptRevision < droppedThrough) {
@@ -232,10 +232,18 @@ public final class FactStore {
     }
   }
 
-  private void shiftVersions(long hash, VersionShift shift) {
-    FactRecord record = getCopy(hash);
-    if (record != null && record.getVersion() > shift.confirmedVersion()) {
-      byte[] shifted = record.withShiftedVersions(shift).getBytes();
+  private void shiftVersions(int shard, long epoch) {
+    long confirmedVersion = outbox.getConfirmedVersion();
+    LongList hashes =
+        confirmedVersion < outbox.getLastVersion() ? facts.collectAll() : new LongArrayList();
+    hashes.removeIf(hash -> requireNonNull(getCopy(hash)).getVersion() <= confirmedVersion);
+    if (hashes.longStream().anyMatch(hash -> isCurrent(requireNonNull(getCopy(hash))))) {
+      // The commit followed the root group's epoch. A lagging replica may return it as VALID.
+      outbox.setUnconfirmedCount(0);
+    }
+    VersionShift shift = outbox.startEpoch(shard, epoch);
+    for (long hash : hashes) {
+      byte[] shifted = requireNonNull(getCopy(hash)).withShiftedVersions(shift).getBytes();
       putFact(hash, shifted, 0, shifted.length);
     }
   }

@@ -177,6 +177,10 @@ public final class Outbox {
     }
   }
 
+  long getConfirmedVersion() {
+    return lastVersion - unconfirmedCount;
+  }
+
   void setUnconfirmedCount(long versionCount) {
     unconfirmedCount = versionCount;
   }
@@ -184,8 +188,7 @@ public final class Outbox {
   /** Continues after {@code epoch}, with the unconfirmed notices under their shifted versions. */
   VersionShift startEpoch(int shard, long epoch) {
     long oldLastVersion = lastVersion;
-    VersionShift shift =
-        new VersionShift(lastVersion - unconfirmedCount, Math.max(epoch, lastVersion + 1));
+    VersionShift shift = new VersionShift(getConfirmedVersion(), Math.max(epoch, lastVersion + 1));
     lastVersion = shift.confirmedVersion();
     skipVersionsThrough(shard, shift.epochVersion());
     NoticeBatch batch = readStoredBatchAfter(shift.confirmedVersion());

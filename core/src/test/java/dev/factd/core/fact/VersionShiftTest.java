@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
@@ -51,6 +52,23 @@ class VersionShiftTest {
   }
 
   @Test
+  void currentCommitKeepsItsVersion() {
+    entry.begin(1, 1);
+    Closure closure = new ClosureBuilder().takeClosure();
+    RecordEncoder.Commit commit =
+        new RecordEncoder.Commit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, closure, List.of());
+    entry.putFact(getHash(1), encoder.commit(createRecord(1), commit));
+    entry.addNotices(NoticeBatch.newBuilder().setLastVersion(1).build());
+    entry.markUnconfirmed(1);
+    FactStore store = applyToNewStore();
+
+    store.startEpoch(0, EPOCH);
+
+    assertThat(store.getCopy(getHash(1)).getVersion()).isEqualTo(1);
+    assertThat(store.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+  }
+
+  @Test
   void unconfirmedFreezeCoversTheShiftedNotices() {
     FactStore store = createStoreWithUnconfirmedVersions();
     entry.begin(1, 2);
@@ -71,17 +89,24 @@ class VersionShiftTest {
     entry.subscribe("late", "", 2, false);
     withdrawFact(3);
     entry.markUnconfirmed(2);
+    return applyToNewStore();
+  }
+
+  private FactStore applyToNewStore() {
     FactStore store = new FactStore(new EvidenceTable(), new TestNoticeLog());
     ShardEntry.apply(entry.takeBytes(), 1, store);
     return store;
   }
 
+  private FactRecord createRecord(int version) {
+    Definition definition =
+        Definition.newBuilder().setKey("quote/" + version).setFunction("price").build();
+    return encoder.create(getHash(version), definition, 0);
+  }
+
   private void withdrawFact(int version) {
-    String key = "quote/" + version;
-    Definition definition = Definition.newBuilder().setKey(key).setFunction("price").build();
-    long hash = getHash(version);
-    entry.putFact(hash, encoder.create(hash, definition, 0).withWithdrawal(version));
-    Notice.Builder notice = Notice.newBuilder().setKey(key).setVersion(version);
+    entry.putFact(getHash(version), createRecord(version).withWithdrawal(version));
+    Notice.Builder notice = Notice.newBuilder().setKey("quote/" + version).setVersion(version);
     entry.addNotices(NoticeBatch.newBuilder().addNotices(notice).setLastVersion(version).build());
   }
 
