@@ -238,14 +238,13 @@ public final class SimulatedConsensus {
         });
   }
 
-  /** Answers as an empty replica if {@code receiverId} has quarantined its replica of the group. */
-  void queryQuarantinedReplica(int senderId, int receiverId, int groupId, PositionQuery query) {
-    if (quarantinedAddresses.contains(new Address(receiverId, groupId))) {
+  /** Answers as an empty replica if {@code nodeId} has quarantined its replica of the group. */
+  void queryQuarantinedReplica(int queryingId, int nodeId, int groupId, PositionQuery query) {
+    if (quarantinedAddresses.contains(new Address(nodeId, groupId))) {
       Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
       ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
       PositionReply reply = new PositionReply(query.id(), state, true, false, false, Set.of());
-      sendMessage(
-          receiverId, senderId, groupId, sender -> sender.rejoin.onReply(receiverId, reply));
+      sendMessage(nodeId, queryingId, groupId, sender -> sender.rejoin.onReply(nodeId, reply));
     }
   }
 
