@@ -206,6 +206,16 @@ class RejoinTest {
                     return false;
                   });
       cluster.startNodes(0);
+      // The executor then runs the request for the epoch and the regular capture without a gap.
+      TestCluster.Running running = cluster.getNode(0);
+      running
+          .node()
+          .executor
+          .execute(
+              () ->
+                  await()
+                      .during(Duration.ofMillis(300))
+                      .until(() -> running.group().getAppliedIndex() > 30));
 
       await()
           .failFast(() -> !cluster.fatalErrors.isEmpty())
