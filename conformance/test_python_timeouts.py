@@ -7,7 +7,7 @@ import grpc
 import pytest
 from factd import Client, ClientOptions
 from fakes import FakeNode
-from harness import TIMEOUT_S
+from harness import TIMEOUT_S, wait_until
 
 
 @pytest.mark.parametrize("timeout_s", [math.inf, 1e10])
@@ -26,3 +26,21 @@ def test_define_is_repeated_after_its_base_revision_has_expired(node: FakeNode) 
     with Client(ClientOptions(node.address, timeout_s=TIMEOUT_S)) as client:
         client.define("key", "function")
     assert len(node.defines) == 2
+
+
+def test_write_is_repeated_without_a_timeout_when_its_predecessor_fails(
+    node: FakeNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("factd._calls.MIN_TIMEOUT_TICK_COUNT", 1_000_000)
+    node.holds_writes = True
+    with ThreadPoolExecutor() as executor, Client(ClientOptions(node.address, timeout_s=math.inf)) as client:
+        executor.submit(client.put_all, {"rate": b"", "first": b""})
+        wait_until(lambda: node.writes)
+        executor.submit(client.put_all, {"rate": b"", "second": b""})
+        wait_until(lambda: any(write.previous_sequences for write in node.writes))
+
+        def is_repeated() -> bool:
+            node.refuse_write(1)
+            return any(write.id.sequence == 2 and not write.previous_sequences for write in node.writes)
+
+        wait_until(is_repeated)
