@@ -59,7 +59,7 @@ final class DecoderPropertiesTest {
             "body.changes[0].put.value must be a string",
             "{'changes':[{'put':{'value_base64':'*'}}]}",
             "value_base64 is not valid base64",
-            "{'changes':[{'put':{},'delete_fact':'a'}]}",
+            "{'changes':[{'put':{'value':''},'delete_fact':'a'}]}",
             "delete_fact excludes an earlier field",
             "{'changes':[{'delete_fact':'\\ud800'}]}",
             "unpaired surrogate",
