@@ -50,7 +50,8 @@ public final class ShardFounding {
 
   /**
    * Returns the layout that starts a recovery epoch, in which {@code acceptedShards} may start
-   * without their facts. Those, and a pending shard, get new replicas if no member has one.
+   * without their facts. Those open on every node. A pending shard gets new replicas if no member
+   * has one.
    */
   public static ClusterLayout acceptLoss(ClusterLayout layout, List<Integer> acceptedShards) {
     // One recovery may start several epochs, and only the first has the operator's list.
@@ -63,14 +64,18 @@ public final class ShardFounding {
       if (shard < routedCount && !acceptedShards.contains(shard)) {
         continue;
       }
-      if (hasMemberHost(layout, shard)) {
+      if (shard >= routedCount && hasMemberHost(layout, shard)) {
         if (acceptedShards.contains(shard)) {
           next.getShardsBuilder(shard).clearReplicasPosition();
         }
         continue;
       }
       List<Integer> nodeIds = Layouts.listNodeIds(layout);
-      List<Integer> replicas = nodeIds.stream().limit(layout.getReplicaCount()).toList();
+      List<Integer> replicas =
+          Layouts.union(Layouts.getDesiredReplicas(layout.getShards(shard)), nodeIds).stream()
+              .filter(nodeIds::contains)
+              .limit(layout.getReplicaCount())
+              .toList();
       next.setShards(shard, Placement.newBuilder().addAllReplicas(replicas));
       if (shard < routedCount && nodeIds.size() > replicas.size()) {
         // The operator may have copied the shard's files to any node, so all report their logs.

@@ -40,6 +40,17 @@ class ShardFoundingTest {
     assertThat(placement.getTargetList()).containsExactly(0, 1, 5);
   }
 
+  /** The replica of node 2 may be empty, and another survivor may have a copy of the files. */
+  @Test
+  void everySurvivorReportsItsFilesBesideASurvivingReplica() {
+    ClusterLayout recovered =
+        MembershipChanges.dropLostNodes(createLayout().build(), Set.of(0, 2), List.of(0, 2));
+
+    Placement placement = ShardFounding.acceptLoss(recovered, List.of(1)).getShards(1);
+
+    assertThat(placement.getReplicasList()).containsExactly(2, 0);
+  }
+
   @Test
   void servingShardIsRecordedOnce() {
     ClusterLayout next =
