@@ -6,6 +6,7 @@
 first lost lease counted toward FAILED even if the function had never started.
 
 **Fix.** The task counts the attempts that have lost a started run. From the third on it is a suspect whatever its inputs are, and each loss makes it FAILED, which withdraws its value.
+The withdrawal does not need the run's inputs to be current: an independent tester (a model) showed that a run of 2 s never has them under churn. Such a fact stays STALE.
 A run that returns, a new function version or a redefinition clears that count. Only runs that are known to have started count toward FAILED.
 
 **Option not taken.** Keeping the count across every change would make a corrected input wait for the suspects' turn, which comes every 30 s.

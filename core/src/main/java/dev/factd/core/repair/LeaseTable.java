@@ -335,6 +335,8 @@ final class LeaseTable {
       return;
     }
     remove(lease, cause);
+    // The previous loss may have been recorded after its inputs had changed.
+    tasks.dropStaleAttempt(task);
     boolean isAdmitted = runAdmission.admitRun(task, lease.computation, 0) == null;
     Attempt attempt =
         tasks.recordAttempt(
@@ -354,6 +356,10 @@ final class LeaseTable {
     if ((attempt.lostLeaseCount == 1 && !isFailed) || lease.isSuperseded) {
       tasks.enqueue(task, true);
       return;
+    }
+    if (task.getCrashedAttemptCount() >= LOSSES_BEFORE_FAILURE) {
+      // Under churn, the inputs of every such run may be superseded before its loss is known.
+      tasks.withdrawValue(task);
     }
     if (isFailed) {
       tasks.setFailure(task, "the worker stopped or timed out in " + lostRunCount + " attempts");

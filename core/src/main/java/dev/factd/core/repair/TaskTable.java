@@ -411,8 +411,18 @@ final class TaskTable implements InputPublisher.Repairs {
   private void withdrawValue(Task task, Attempt attempt) {
     long revision = term.evidence().getRevision();
     // An attempt on superseded inputs is about to be dropped, and says nothing about this revision.
-    if (term.store().getSegments().isCurrent(attempt.closure)
-        && term.log().withdrawFact(task.hash, revision)) {
+    if (term.store().getSegments().isCurrent(attempt.closure)) {
+      withdrawValue(task, revision);
+    }
+  }
+
+  /** Withdraws the fact's value, whatever its last run read. */
+  void withdrawValue(Task task) {
+    withdrawValue(task, term.evidence().getRevision());
+  }
+
+  private void withdrawValue(Task task, long revision) {
+    if (term.log().withdrawFact(task.hash, revision)) {
       task.record = null;
     }
   }

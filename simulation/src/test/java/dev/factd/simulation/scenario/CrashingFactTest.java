@@ -38,6 +38,30 @@ class CrashingFactTest {
   }
 
   @SeededTest
+  void factIsWithdrawnAfterThreeCrashesAlthoughEachRunWasSuperseded(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker first = new ManualWorker(context, SHARD_LEADER);
+      first.commitJob(first.takeJob());
+      first.close();
+      // Otherwise the closing stream might still get, and lose, the next lease.
+      context.runFor(100);
+      context.putEvidence("rate", 2);
+
+      for (int count = 0; count < 3; count++) {
+        assertThat(context.collectNotices("quote")).noneMatch(Notice::getIsWithdrawn);
+        ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+        worker.takeJob();
+        worker.stopGrants();
+        context.putEvidence("rate", 3 + count);
+        worker.close();
+      }
+
+      assertThat(context.collectNotices("quote").getLast().getIsWithdrawn()).isTrue();
+    }
+  }
+
+  @SeededTest
   void correctedInputIsTriedAtOnce(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();
