@@ -9,7 +9,7 @@ caused another election, whose first entry the learners applied. The epoch's sna
 above 100 ms started a second epoch, which hid the fault.
 
 **Fix.** A replica skips an epoch whose term has ended, and the next leader starts one. The first fix gave the snapshot the later term instead, which caused
-[another fault](bug-t2-operator-7-two-epochs.md).
+[another fault](bug-two-epochs.md).
 
 **Cost.** None.
 

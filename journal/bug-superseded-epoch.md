@@ -7,6 +7,6 @@
 **Cause.** The leader of term T starts its epoch after the leader of term T + 1 has. Its snapshot has index T and term T + 1, so it can win the next election.
 The other replica has applied index T + 1. It rejects the new leader's entry at that index, and the leader's snapshot is older than its own.
 
-**Fix.** That of [the same bug on real processes](bug-t2-operator-7-two-epochs.md): an epoch starts only in its own term.
+**Fix.** That of [the same bug on real processes](bug-two-epochs.md): an epoch starts only in its own term.
 
 **Test.** `SupersededEpochTest.replicaWithASupersededEpochCatchesUp` failed before the simulated Raft had that rule.

@@ -5,7 +5,7 @@
 **Symptom.** Most nodes started with `--trust-disk` on old copies. A shard then waited for a leader for ever, and its status named no remedy.
 
 **Cause.** The recovered layout named the entry that had ended a move. Every replica took it as its lower bound, although no disk had it.
-[The opposite case](bug-t2-operator-6-lost-move.md) is a move that only the shard's log has kept.
+[The opposite case](bug-lost-move.md) is a move that only the shard's log has kept.
 
 **Fix.** A majority of the layout's voters stored that entry. If a majority reports that it lacks the entry, a trusted replica with a log stops waiting for it.
 It still waits for any real log that has it. Without the flag, or if the old voters are gone, the status names `--force-members`.

@@ -1,6 +1,6 @@
 # After a hung run, a fact with a large batch of inputs stayed FAILED
 
-**Found by** an independent tester (a model), on real processes. It was a gap in [the comparison with a hung run](bug-t2-clients-1-hung-key-refused.md).
+**Found by** an independent tester (a model), on real processes. It was a gap in [the comparison with a hung run](bug-hung-key-refused.md).
 
 **Symptom.** A function read 8,000 records in one call, and hung for a bad one. After the correction, each retry timed out.
 
