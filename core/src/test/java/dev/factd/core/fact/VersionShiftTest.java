@@ -1,5 +1,6 @@
 package dev.factd.core.fact;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
+import dev.factd.testsupport.OpenBugException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Version 1 is confirmed. The versions 2 and 3 are in the last entry of a deposed leader. */
 class VersionShiftTest {
@@ -53,19 +56,25 @@ class VersionShiftTest {
 
   @Test
   void currentCommitKeepsItsVersion() {
-    entry.begin(1, 1);
-    Closure closure = new ClosureBuilder().takeClosure();
-    RecordEncoder.Commit commit =
-        new RecordEncoder.Commit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, closure, List.of());
-    entry.putFact(getHash(1), encoder.commit(createRecord(1), commit));
-    entry.addNotices(NoticeBatch.newBuilder().setLastVersion(1).build());
-    entry.markUnconfirmed(1);
-    FactStore store = applyToNewStore();
+    FactStore store = createStoreWithUnconfirmedCommit(EPOCH);
 
     store.startEpoch(0, EPOCH);
 
     assertThat(store.getCopy(getHash(1)).getVersion()).isEqualTo(1);
     assertThat(store.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an old commit looks current while the node lacks the root group's epoch",
+      withExceptions = OpenBugException.class)
+  void commitFromBeforeTheEpochIsShiftedWhileTheRootReplicaLags() {
+    FactStore store = createStoreWithUnconfirmedCommit(1);
+
+    store.startEpoch(0, EPOCH);
+
+    long version = store.getCopy(getHash(1)).getVersion();
+    assertBugIsFixed(() -> assertThat(version).isEqualTo(EPOCH + 1));
   }
 
   @Test
@@ -89,6 +98,19 @@ class VersionShiftTest {
     entry.subscribe("late", "", 2, false);
     withdrawFact(3);
     entry.markUnconfirmed(2);
+    return applyToNewStore();
+  }
+
+  /** The store's evidence table has no epoch, so the commit is current at any revision. */
+  private FactStore createStoreWithUnconfirmedCommit(long validatedRevision) {
+    entry.begin(1, 1);
+    Closure closure = new ClosureBuilder().takeClosure();
+    RecordEncoder.Commit commit =
+        new RecordEncoder.Commit(
+            1, 1, 1, validatedRevision, 1, 1, ByteString.EMPTY, closure, List.of());
+    entry.putFact(getHash(1), encoder.commit(createRecord(1), commit));
+    entry.addNotices(NoticeBatch.newBuilder().setLastVersion(1).build());
+    entry.markUnconfirmed(1);
     return applyToNewStore();
   }
 

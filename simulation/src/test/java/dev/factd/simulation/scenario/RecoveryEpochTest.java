@@ -4,6 +4,7 @@ import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -20,12 +21,14 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.RecoveryChecker;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries may lose writes, so these tests do not close the cluster, which runs the oracle. */
 class RecoveryEpochTest {
@@ -56,6 +59,40 @@ class RecoveryEpochTest {
     assertThat(notices).hasSize(2).startsWith(committed);
     assertThat(context.lookupFact(SHARD_LEADER, "quote").getVersion())
         .isEqualTo(notices.getLast().getVersion());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an epoch renumbers a log's last commit, even if a lost commit has superseded it",
+      withExceptions = OpenBugException.class)
+  void recoveryGivesASupersededCommitNoHigherVersion() {
+    TestCluster context = new TestCluster(1);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    context.defineQuote();
+    ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+    assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    // The subscriber's acknowledgement, which would confirm the commit, is not in the log yet.
+    Disk oldDisk = consensus.copyDisk(SHARD_LEADER);
+    long revision = context.putEvidence("rate", 2).getRevision();
+    assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    Notice latest = context.collectNotices("quote").getLast();
+    assertThat(latest.getRevision()).isGreaterThanOrEqualTo(revision);
+    RecoveryChecker checker = new RecoveryChecker(context.cluster.getHistory(), context.catalog);
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    checker.recordCrash();
+    // The root log keeps the new rate, and the shard's log ends with the first commit.
+    consensus.replaceDisk(
+        SHARD_LEADER, consensus.copyDisk(SHARD_LEADER).replaceLog(SHARD_GROUP, oldDisk));
+
+    context.cluster.startWithRecoveryFlag(SHARD_LEADER, Set.of(SHARD_LEADER));
+    context.waitUntilReady(SHARD_LEADER);
+
+    List<Notice> notices = context.collectNotices("quote");
+    assertBugIsFixed(
+        () ->
+            assertThat(notices)
+                .filteredOn(notice -> notice.getVersion() > latest.getVersion())
+                .allMatch(notice -> notice.getRevision() >= revision));
   }
 
   @Test
