@@ -149,6 +149,64 @@ class HeapBudgetTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "All shard leaders of a node fill the same free capacity, and exceed the reserves",
+      withExceptions = OpenBugException.class)
+  void factsWithoutAWorkerOnManyShardsLeaveRoomForAnotherFunction() {
+    try (TestCluster context = new TestCluster(1, 24)) {
+      context.functionVersions.put("tax", 1);
+      Program tax = new Program("tax", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
+      List<String> taxKeys = IntStream.range(0, 20).mapToObj(index -> "tax/" + index).toList();
+      taxKeys.forEach(key -> context.defineFact(key, tax));
+      List<String> keys = defineQuotes(context, 36 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      context.startWorker();
+      keys.forEach(context::waitUntilValid);
+      taxKeys.forEach(context::waitUntilValid);
+      // The worker reconnects without the function of the quotes.
+      context.functionVersions.remove(TestCluster.FUNCTION);
+      context.runFor(2_000);
+      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      context.putEvidence("rate", 1);
+      context.runFor(1_000);
+
+      context.putEvidence("vat", 1);
+      context.runFor(2_000);
+
+      assertBugIsFixed(
+          () ->
+              assertThat(taxKeys)
+                  .allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A function at its lease budget pauses the flow that it shares with other functions",
+      withExceptions = OpenBugException.class)
+  void functionAtItsLimitOfLeasesDelaysNoOtherFunctionOfTheSameWrite() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("report", 1);
+      List<Key> rows = IntStream.range(0, 500).mapToObj(row -> Key.ofEvidence("r" + row)).toList();
+      List<Program.Step> steps = rows.stream().<Program.Step>map(Program.Read::new).toList();
+      for (int index = 0; index < 10; index++) {
+        context.defineFact("report/" + index, new Program("report", steps, 10, 0), rows);
+      }
+      List<String> keys = defineQuotes(context, 50, rows.getFirst());
+      commitAll(context, keys.size() + 10);
+      setHeapBytes(context, 8 * 300_000);
+      // This worker returns no result, so the reports keep their leases.
+      new ManualWorker(context, SHARD_LEADER).setCapacity(100);
+
+      context.putEvidence("r0", 1);
+      context.runFor(2_000);
+
+      long leaseCount = getLeaderStatus(context).getLeaseCount();
+      assertThat(leaseCount).isPositive();
+      assertBugIsFixed(() -> assertThat(leaseCount).isGreaterThan(keys.size()));
+    }
+  }
+
+  @Test
   void leasesWithManyInputsAreGrantedAFewAtATime() {
     try (TestCluster context = new TestCluster(1)) {
       setHeapBytes(context, 8 * 300_000);
