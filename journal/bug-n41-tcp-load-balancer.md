@@ -12,6 +12,9 @@ worker or consumer has reached only a minority. The Python SDK takes a new conne
 A later trial on real processes showed that a Java worker or consumer never reconnected: a node counted as reached while its relay kept failing.
 It now counts only while that relay answers.
 
+A further tester (a model) found that a Java worker stayed on a minority side with half of the nodes. The SDK counted reachable members, and now counts root voters
+(`PortForwardTest.consumerReconnectsWhenItsNodeStopsRelaying` with four nodes).
+
 **Cost.** Through a port forward to a node without a majority, the Java SDK's reconnection turns a pending refusal into an unknown outcome.
 
 **Tests.** `test_load_balancer_gets_a_new_connection_after_its_node_is_cut_off` in `conformance/test_sdk_faults.py`, and

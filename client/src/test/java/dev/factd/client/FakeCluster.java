@@ -226,6 +226,7 @@ public final class FakeCluster implements AutoCloseable {
       List<NodeInfo> members =
           nodes.stream().filter(node -> !hiddenIds.contains(node.getId())).toList();
       return Topology.newBuilder()
+          .addAllRootVoters(members.stream().limit(3).map(NodeInfo::getId).toList())
           .setNodeId(SERVING_ID.get())
           .setClusterUid(foreignIds.contains(SERVING_ID.get()) ? 2 : 1)
           .addAllNodes(members)

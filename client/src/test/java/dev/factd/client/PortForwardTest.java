@@ -14,6 +14,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client reaches no advertised address, as behind a port forward or a load balancer. */
 class PortForwardTest extends ClientTestBase {
@@ -49,12 +51,18 @@ class PortForwardTest extends ClientTestBase {
     assertThat(future).succeedsWithin(Duration.ofSeconds(30));
   }
 
-  @Test
-  void consumerReconnectsWhenItsNodeStopsRelaying() throws Exception {
+  /** Nodes 0 to 2 are the root voters, so a fourth node does not make a majority. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void consumerReconnectsWhenItsNodeStopsRelaying(int nodeCount) throws Exception {
+    if (nodeCount == 4) {
+      cluster.addNode();
+      cluster.advertiseAddress(3, "127.0.0.1:" + closedPort.getLocalPort());
+    }
     try (NoticeConsumer consumer = connectClient(options).consume("name", batch -> {})) {
       Set<Integer> nodeIds = new HashSet<>();
       cluster.consumers.takeExchange(
-          exchange -> nodeIds.add(exchange.nodeId()) && nodeIds.size() == 3);
+          exchange -> nodeIds.add(exchange.nodeId()) && nodeIds.size() == nodeCount);
 
       cluster.killNode(1);
       cluster.killNode(2);

@@ -425,8 +425,12 @@ public final class Cluster {
 
   /** Returns whether the nodes that this client reaches seem to be cut off from the others. */
   private boolean isIsolated(boolean needsEveryNode) {
-    return (needsEveryNode
-            && 2 * members.stream().filter(NodeConnection::isReachable).count() < members.size())
+    List<Integer> voterIds = topology.getRootVotersList();
+    long reachableCount =
+        members.stream()
+            .filter(node -> node.isReachable() && voterIds.contains(node.getId()))
+            .count();
+    return (needsEveryNode && !voterIds.isEmpty() && 2 * reachableCount <= voterIds.size())
         || members.stream().noneMatch(node -> node.isDirect() && node.getHealth().isResponsive());
   }
 
