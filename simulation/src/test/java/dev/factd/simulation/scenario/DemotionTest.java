@@ -12,6 +12,7 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,37 @@ class DemotionTest {
       context.runFor(8_990);
       assertVoters(context, 0, 1);
       startAndWaitUntilReady(context, 2);
+      assertVoters(context, 0, 1, 2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "readiness considers the committed voters, and not the log's latest configuration",
+      withExceptions = OpenBugException.class)
+  void nodeIsNotReadyWhileItsDemotionIsUncommitted() {
+    try (TestCluster context = new TestCluster(1)) {
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      context.electLeader(ROOT_GROUP, 0);
+      context.runFor(1_000);
+      Replica leader = context.getReplica(0, ROOT_GROUP);
+      context.cluster.getNode(2).getProcess().pause(8 * SECOND);
+      // The demotion needs node 1, whose acknowledgement is delayed as by a slow sync.
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              channel == ROOT_GROUP
+                  && senderId == 1
+                  && !leader.getMembership().previousVoters().isEmpty());
+      context.runFor(11_500);
+      assertThat(leader.getMembership().members().voters()).containsExactly(0, 1);
+      assertVoters(context, 0, 1, 2);
+
+      NodeStatus status = getStatus(context, 2);
+      context.network.releaseMessages();
+
+      assertBugIsFixed(() -> assertThat(status.getIsReady()).isFalse());
+      context.waitUntilReady(2);
+      assertThat(leader.getMembership().members().voters()).containsExactly(0, 1, 2);
       assertVoters(context, 0, 1, 2);
     }
   }
