@@ -17,7 +17,7 @@ In a shard, those notices, records and cursors move above the epoch, in their or
 | Renumber a commit that is current | The first version did. A node that starts late can begin a shard's epoch after the root group's last one. In 1 of about 3,600 random recoveries, a lagging replica then returned the old version as VALID after the notice of the new one. |
 | Renumber deletes and redefinitions in the root group | A repeated delete would remove a fact that was defined after it. |
 
-**Cost.** A few bytes in each log entry and snapshot of format 3. An epoch reads the group's records once. If the last entries were committed after all, a subscriber may get
-their notices under both versions, and a compare-and-set on their evidence fails once. A retry of such a write still reports its old revision, whose version matches no record.
+**Cost.** A few bytes in each log entry and snapshot of format 3. An epoch reads the group's records once. If the last entries were committed after all, a subscriber gets
+[a withdrawal](bug-superseded-notice-renumbered.md) for their commits, and a compare-and-set on their evidence fails once. A retry of such a write still reports its old revision, whose version matches no record.
 
 **Tests.** `RecoveryEpochTest.recoveryGivesNoVersionASecondNotice` and `versionOfALostWriteSatisfiesNoCondition`, and `VersionShiftTest`. Random seeds check both kinds of number.

@@ -9,6 +9,7 @@ import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FactAnnotations;
+import dev.factd.core.wire.FactAnnotations.RunKeys;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -104,21 +105,10 @@ public final class FactRecord {
     return new FactRecord(hash, withdrawn, dictionary);
   }
 
-  /** Returns a copy in which {@code shift} has replaced the fact's own versions. */
-  FactRecord withShiftedVersions(VersionShift shift) {
-    ByteReader reader = new ByteReader(bytes, commitOffset);
-    reader.readVarint();
-    reader.readVarint();
-    ByteWriter writer =
-        new ByteWriter()
-            .writeRaw(bytes, 0, commitOffset)
-            .writeVarint(shift.shiftVersion(version))
-            .writeVarint(shift.shiftVersion(version) - shift.shiftVersion(valueVersion))
-            .writeRaw(bytes, reader.getPosition(), getWithdrawalOffset() - reader.getPosition());
-    if (isWithdrawn()) {
-      writer.writeLong(shift.shiftVersion(getVersion()));
-    }
-    return new FactRecord(hash, writer.takeBytes(), dictionary);
+  /** Records that the fact's withdrawal is not the result of a run that read other keys. */
+  FactRecord withoutFailedRun() {
+    return withAnnotations(
+        getAnnotations().toBuilder().setRunKeys(RunKeys.getDefaultInstance()).build());
   }
 
   /** Replaces the annotations. The result has a stale mark. */

@@ -3,6 +3,7 @@ package dev.factd.core.fact;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
@@ -237,15 +238,25 @@ public final class FactStore {
     LongList hashes =
         confirmedVersion < outbox.getLastVersion() ? facts.collectAll() : new LongArrayList();
     hashes.removeIf(hash -> requireNonNull(getCopy(hash)).getVersion() <= confirmedVersion);
-    if (hashes.longStream().anyMatch(hash -> isCurrent(requireNonNull(getCopy(hash))))) {
-      // The commit followed the root group's epoch. A lagging replica may return it as VALID.
+    if (hashes
+        .longStream()
+        .anyMatch(hash -> followsRootEpoch(requireNonNull(getCopy(hash)), epoch))) {
+      // No later epoch makes the commit stale, so a lagging replica may return it as VALID.
       outbox.setUnconfirmedCount(0);
     }
-    VersionShift shift = outbox.startEpoch(shard, epoch);
+    VersionShift shift = outbox.startEpoch(shard, epoch, evidence.getRevision());
     for (long hash : hashes) {
-      byte[] shifted = requireNonNull(getCopy(hash)).withShiftedVersions(shift).getBytes();
+      byte[] shifted = shift.shiftRecord(requireNonNull(getCopy(hash))).getBytes();
       putFact(hash, shifted, 0, shifted.length);
     }
+  }
+
+  /**
+   * A node with a recovery flag gives all its groups the same term, so the root group's epoch is
+   * about {@code epoch}, or later. An older commit only looks current while this node lacks that.
+   */
+  private boolean followsRootEpoch(FactRecord record, long epoch) {
+    return isCurrent(record) && !RecoveryEpoch.isBetween(record.getValidatedRevision(), epoch);
   }
 
   /**

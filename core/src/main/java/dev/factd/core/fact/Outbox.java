@@ -186,14 +186,14 @@ public final class Outbox {
   }
 
   /** Continues after {@code epoch}, with the unconfirmed notices under their shifted versions. */
-  VersionShift startEpoch(int shard, long epoch) {
+  VersionShift startEpoch(int shard, long epoch, long revision) {
     long oldLastVersion = lastVersion;
     VersionShift shift = new VersionShift(getConfirmedVersion(), Math.max(epoch, lastVersion + 1));
     lastVersion = shift.confirmedVersion();
     skipVersionsThrough(shard, shift.epochVersion());
     NoticeBatch batch = readStoredBatchAfter(shift.confirmedVersion());
     while (batch != null && batch.getLastVersion() <= oldLastVersion) {
-      NoticeBatch shifted = shift.shiftBatch(batch);
+      NoticeBatch shifted = shift.shiftBatch(batch, revision);
       appendNotices(shifted.getLastVersion(), shifted.toByteArray());
       batch = readStoredBatchAfter(batch.getLastVersion());
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.FactAnnotations.RunKeys;
 import dev.factd.protocol.Definition;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -62,10 +61,7 @@ public final class RecordEncoder {
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
     FactRecord redefined = takeRecord(record.getHash());
     // The new definition has had no run.
-    return record.isWithdrawn()
-        ? redefined.withAnnotations(
-            record.getAnnotations().toBuilder().setRunKeys(RunKeys.getDefaultInstance()).build())
-        : redefined;
+    return record.isWithdrawn() ? redefined.withoutFailedRun() : redefined;
   }
 
   public FactRecord commit(FactRecord record, Commit commit) {

@@ -1,6 +1,5 @@
 package dev.factd.core.fact;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +9,6 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
-import dev.factd.testsupport.OpenBugException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Version 1 is confirmed. The versions 2 and 3 are in the last entry of a deposed leader. */
 class VersionShiftTest {
@@ -65,16 +62,13 @@ class VersionShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an old commit looks current while the node lacks the root group's epoch",
-      withExceptions = OpenBugException.class)
   void commitFromBeforeTheEpochIsShiftedWhileTheRootReplicaLags() {
     FactStore store = createStoreWithUnconfirmedCommit(1);
 
     store.startEpoch(0, EPOCH);
 
-    long version = store.getCopy(getHash(1)).getVersion();
-    assertBugIsFixed(() -> assertThat(version).isEqualTo(EPOCH + 1));
+    assertThat(store.getCopy(getHash(1)).getVersion()).isEqualTo(EPOCH + 1);
+    assertThat(store.getCopy(getHash(1)).hasValue()).isFalse();
   }
 
   @Test

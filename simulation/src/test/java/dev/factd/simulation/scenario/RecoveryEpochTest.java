@@ -4,7 +4,6 @@ import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -21,14 +20,12 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.RecoveryChecker;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries may lose writes, so these tests do not close the cluster, which runs the oracle. */
 class RecoveryEpochTest {
@@ -62,9 +59,6 @@ class RecoveryEpochTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an epoch renumbers a log's last commit, even if a lost commit has superseded it",
-      withExceptions = OpenBugException.class)
   void recoveryGivesASupersededCommitNoHigherVersion() {
     TestCluster context = new TestCluster(1);
     SimulatedConsensus consensus = context.cluster.getConsensus();
@@ -88,11 +82,17 @@ class RecoveryEpochTest {
     context.waitUntilReady(SHARD_LEADER);
 
     List<Notice> notices = context.collectNotices("quote");
-    assertBugIsFixed(
-        () ->
-            assertThat(notices)
-                .filteredOn(notice -> notice.getVersion() > latest.getVersion())
-                .allMatch(notice -> notice.getRevision() >= revision));
+    assertThat(notices.getLast().getVersion()).isGreaterThan(latest.getVersion());
+    assertThat(notices)
+        .filteredOn(notice -> notice.getVersion() > latest.getVersion())
+        .allMatch(notice -> notice.getIsWithdrawn() && !notice.hasValue());
+    assertThat(context.lookupFact(SHARD_LEADER, "quote").getVersion())
+        .isEqualTo(notices.getLast().getVersion());
+
+    ManualWorker newWorker = new ManualWorker(context, SHARD_LEADER);
+    assertThat(newWorker.commitJob(newWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    Notice recomputed = context.collectNotices("quote").getLast();
+    assertThat(recomputed.getIsWithdrawn() || recomputed.getIsUnchanged()).isFalse();
   }
 
   @Test
