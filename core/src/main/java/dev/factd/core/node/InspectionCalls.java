@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
@@ -9,6 +10,7 @@ import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactGroups;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.InputKey;
@@ -135,6 +137,7 @@ final class InspectionCalls {
 
   private ProgressQuery createQuery(WaitForRepairsRequest request) {
     Requests.checkLimit("revision", request.getRevision(), member.getEvidence().getRevision());
+    checkNoLaterRecovery(request.getRevision());
     long[] hashes =
         request.getKeysCount() == 0
             ? member.revisions.findWrittenHashes(request.getRevision())
@@ -146,6 +149,17 @@ final class InspectionCalls {
             ? query.setAreKeysUnknown(true)
             : query.addAllKeyHashes(LongArrayList.wrap(hashes)))
         .build();
+  }
+
+  /** Call after a barrier. Without the write, its dependents would count as repaired. */
+  private void checkNoLaterRecovery(long revision) {
+    if (revision < member.getRecoveryEpoch()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+          "a recovery or restore after revision "
+              + revision
+              + " may have lost that write; read its keys, repeat it if necessary, and wait for the new revision");
+    }
   }
 
   private void pollShards(Wait wait) {
@@ -181,9 +195,9 @@ final class InspectionCalls {
                 || parts.stream()
                     .allMatch(part -> part.getUnchangedNanos() >= FAILURE_DEBOUNCE_NANOS)));
     long elapsedNanos = member.loop.getNanoTime() - wait.startNanos();
-    if (total.getIsDone()
-        || elapsedNanos >= wait.timeoutNanos()
-        || wait.cancellation().isCancelled()) {
+    if (total.getIsDone()) {
+      confirmCompletion(wait, total.build());
+    } else if (elapsedNanos >= wait.timeoutNanos() || wait.cancellation().isCancelled()) {
       wait.result().complete(total.build());
     } else {
       long intervalNanos =
@@ -191,5 +205,17 @@ final class InspectionCalls {
       member.loop.schedule(
           Math.min(intervalNanos, wait.timeoutNanos() - elapsedNanos), () -> pollShards(wait));
     }
+  }
+
+  /** The shards may have answered from a recovery that this node has not applied yet. */
+  private void confirmCompletion(Wait wait, RepairProgress progress) {
+    var _ =
+        calls
+            .readAfterBarrier(
+                () -> {
+                  checkNoLaterRecovery(wait.request().getProgress().getRevision());
+                  return wait.result().complete(progress);
+                })
+            .exceptionally(wait.result()::completeExceptionally);
   }
 }

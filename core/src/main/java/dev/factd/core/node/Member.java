@@ -300,6 +300,11 @@ final class Member implements ShardHost, RootListener {
     return config;
   }
 
+  /** Returns the first revision after the last recovery or restore, or 0. */
+  long getRecoveryEpoch() {
+    return Math.max(getEvidence().getRecoveryEpoch(), getLayout().getRestoreRevision());
+  }
+
   @Override
   public EvidenceTable getEvidence() {
     return root.getTable();

@@ -100,7 +100,7 @@ public final class Node implements NodeApi {
 
   /** Returns the first revision after the last recovery or restore, or 0. */
   public long getRecoveryEpoch() {
-    return Math.max(member.getEvidence().getRecoveryEpoch(), getRestoreRevision());
+    return member.getRecoveryEpoch();
   }
 
   /** Hands over this node's leaderships, so that its stop needs no election timeout. */

@@ -5,13 +5,17 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Job;
@@ -23,6 +27,7 @@ import dev.factd.simulation.oracle.RecoveryChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +123,33 @@ class RecoveryEpochTest {
     assertThat(context.collectNotices("quote"))
         .extracting(Notice::getIsWithdrawn)
         .containsExactly(false, true);
+  }
+
+  @Test
+  void waitForALostWriteFails() {
+    TestCluster context = new TestCluster(1);
+    context.defineQuote();
+    context.runFor(100);
+    Disk oldDisk = context.cluster.getConsensus().copyDisk(0);
+    long lostRevision = context.putEvidence("rate", 2).getRevision();
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    context.cluster.getConsensus().replaceDisk(0, oldDisk);
+    context.cluster.startWithRecoveryFlag(0, Set.of(0));
+    context.waitUntilReady(0);
+    long newRevision = context.putEvidence("rate", 3).getRevision();
+    ManualWorker worker = new ManualWorker(context, 0);
+    assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+
+    assertThatThrownBy(() -> context.waitFor(startWait(context, 0, lostRevision)))
+        .hasMessageContaining("may have lost that write");
+    assertThat(context.waitFor(startWait(context, 0, newRevision)).getIsDone()).isTrue();
+  }
+
+  private static CompletableFuture<RepairProgress> startWait(
+      TestCluster context, int nodeId, long revision) {
+    WaitForRepairsRequest request =
+        WaitForRepairsRequest.newBuilder().setRevision(revision).setWaitMs(60_000).build();
+    return context.getApi(nodeId).waitForRepairs(request, Cancellation.NONE);
   }
 
   @Test

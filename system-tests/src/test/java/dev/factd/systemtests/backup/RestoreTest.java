@@ -203,6 +203,9 @@ class RestoreTest {
       assertThat(node.sendWrite(oldWrite).getOutcome())
           .isEqualTo(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED);
       assertThat(client.get("retried").getVersion()).isZero();
+      long lostRevision = oldWrite.getId().getBaseRevision() + 1;
+      assertThatThrownBy(() -> client.waitForRepairs(lostRevision, TIMEOUT))
+          .hasMessageContaining("may have lost that write");
       return newLease;
     }
   }
