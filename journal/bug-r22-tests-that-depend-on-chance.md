@@ -22,6 +22,8 @@
 | `NodeHealthTest`: a timeout shrinks again | `TickTimeoutTest` |
 | The late withdrawal, the silent stream and the shed change of [0.4.0](verification-0.4.0.md) | `WithdrawalTest`, `WorkerLossTest` and `WriteTest` |
 
+**Cost.** None for the product. A repeated test takes longer, and `slowRefusal` waits 15 s in place of 6 s. The tests gain the module `test-support` and guava-testlib.
+
 **Left as it is**
 
 - A run of `factd verify` or `factd bench` must still check every operation. The checker gives up only after 20,000 explanations of one answer

@@ -9,4 +9,6 @@ The other replica has applied index T + 1. It rejects the new leader's entry at 
 
 **Fix.** That of [the same bug on real processes](bug-two-epochs.md): an epoch starts only in its own term.
 
+**Cost.** That of the same fix: two more thread switches for each epoch, and a recovery needs a term that outlasts one replay of the log.
+
 **Test.** `SupersededEpochTest.replicaWithASupersededEpochCatchesUp` failed before the simulated Raft had that rule.

@@ -9,4 +9,6 @@
 
 **Fix.** They own their keys, so they repeat the define within its original timeout. `factd bench` does the same for its transient facts.
 
+**Cost.** None for servers and SDKs. In these two commands, a define with an unknown outcome takes further attempts, within the same timeout.
+
 **Test.** `DefineRetriesTest`. The failure itself was seen once, and was not forced on real processes.
