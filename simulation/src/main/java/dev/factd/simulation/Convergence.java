@@ -154,7 +154,7 @@ final class Convergence {
         () -> "retried calls get no response; " + fetchStatuses());
   }
 
-  private void waitUntilEmpty(Invariant invariant, String problem, Supplier<List<?>> finder) {
+  void waitUntilEmpty(Invariant invariant, String problem, Supplier<List<?>> finder) {
     long startNanos = scheduler.getTimeNanos();
     for (List<?> found = finder.get(); !found.isEmpty(); found = finder.get()) {
       long elapsedNanos = scheduler.getTimeNanos() - startNanos;
@@ -259,6 +259,10 @@ final class Convergence {
 
   private List<ShardStatus> fetchShardStatuses() {
     return fetchStatuses().stream().flatMap(status -> status.getShardsList().stream()).toList();
+  }
+
+  Topology fetchTopology() {
+    return fetchStatuses().getFirst().getTopology();
   }
 
   List<NodeStatus> fetchStatuses() {

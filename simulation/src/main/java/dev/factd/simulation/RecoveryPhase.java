@@ -3,25 +3,19 @@ package dev.factd.simulation;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
-import dev.factd.protocol.Change;
+import dev.factd.core.root.LeaderDirectory;
 import dev.factd.protocol.ChangeMembershipRequest;
-import dev.factd.protocol.GetRequest;
-import dev.factd.protocol.GetResponse;
-import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.ShardStatus;
-import dev.factd.protocol.WriteRequest;
-import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.ClientTransport;
-import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
-import dev.factd.simulation.model.Catalog;
-import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.oracle.RecoveryChecker;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Network;
@@ -30,16 +24,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Makes a converged cluster lose writes, and recovers it with --force-members or --trust-disk. The
- * survivors lag behind a partition, or restart from old copies of their disks.
+ * survivors lag behind a partition, or restart from old copies of their disks. A shard that has
+ * lost its facts is given up with --accept-loss.
  */
 final class RecoveryPhase {
   private final SimulatedCluster cluster;
@@ -47,32 +42,32 @@ final class RecoveryPhase {
   private final SimulatedConsensus consensus;
   private final ClientTransport transport;
   private final Convergence convergence;
-  private final RandomGraph graph;
+  private final Workload workload;
+  private final RecoveryLoad load;
   private final RecoveryChecker checker;
-  private final Writer writer;
   private final Set<Integer> survivorIds = new TreeSet<>();
   private final List<Integer> lostNodeIds;
+  private final int shardCount;
   private boolean isForced;
   private boolean hasLayoutChanged;
   private int damagedDiskCount;
-  private int writeCount;
-  private int lostWriteCount;
-  private boolean isReading;
+  private List<Integer> acceptedLossShards = List.of();
 
   RecoveryPhase(
       SimulatedCluster cluster,
       ClientTransport transport,
       Convergence convergence,
-      Catalog catalog,
-      RandomGraph graph) {
+      Workload workload,
+      RecoveryLoad load) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.consensus = cluster.getConsensus();
     this.transport = transport;
     this.convergence = convergence;
-    this.graph = graph;
-    this.checker = new RecoveryChecker(cluster.getHistory(), catalog);
-    this.writer = new Writer(cluster, transport);
+    this.workload = workload;
+    this.load = load;
+    this.checker = load.getChecker();
+    this.shardCount = convergence.fetchTopology().getShardsCount();
     this.isForced = scheduler.drawBoolean(0.6);
     this.lostNodeIds = new ArrayList<>(cluster.getMemberIds());
     Collections.shuffle(lostNodeIds, scheduler.getRandom());
@@ -86,29 +81,29 @@ final class RecoveryPhase {
     }
   }
 
-  /** Returns the number of acknowledged writes that the recovery has lost. */
-  int run() {
+  void run() {
     scheduler.trace(() -> "recovery of " + survivorIds + ", isForced=" + isForced);
     loseWrites();
+    OptionalInt wipedShard =
+        isForced && scheduler.drawBoolean(0.25) ? OptionalInt.of(wipeShard()) : OptionalInt.empty();
     try {
-      recoverAndConverge();
-    } catch (Invariant.Stall stall) {
-      // A move or a split can leave a shard without a survivor. It then waits for --accept-loss.
-      if (!hasLayoutChanged
-          || convergence.fetchStatuses().stream().noneMatch(RecoveryPhase::hasLostShard)) {
-        throw stall;
+      recoverGroups();
+      if (wipedShard.isPresent()) {
+        waitForLostShard(wipedShard.getAsInt());
+        acceptLoss();
       }
+      convergeDespiteLostShards();
     } finally {
       // A violation of safety is reported in place of a stall.
       checker.checkHistory();
     }
-    return lostWriteCount;
   }
 
-  private void recoverAndConverge() {
+  private void recoverGroups() {
+    int earlierLostCount = load.getLostWriteCount();
     recoverSurvivors();
     Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
-        lostWriteCount == 0
+        load.getLostWriteCount() == earlierLostCount
             || !isForced
             || hasLayoutChanged
             || damagedDiskCount > cluster.getSettings().replicaCount() / 2,
@@ -119,18 +114,81 @@ final class RecoveryPhase {
       Invariant.CLUSTER_CONVERGES.checkProgress(
           details.stream().anyMatch(detail -> detail.contains("--force-members")),
           () -> "--trust-disk does not finish, and no status names a remedy: " + details);
-      isForced = true;
-      survivorIds.addAll(lostNodeIds);
-      checker.checkHistory();
-      crashAllNodes();
-      recoverSurvivors();
+      forceAllMembers();
     }
-    sendWritesFor(scheduler.drawBoolean(0.5) ? 0 : SECOND);
-    isReading = false;
+  }
+
+  private void forceAllMembers() {
+    isForced = true;
+    survivorIds.addAll(cluster.getMemberIds());
+    checker.checkHistory();
+    load.crashAllNodes();
+    recoverSurvivors();
+  }
+
+  /** Deletes the log of one shard on every node, and returns that shard. */
+  private int wipeShard() {
+    int shard = scheduler.getRandom().nextInt(shardCount);
+    scheduler.trace(() -> "shard " + shard + " is wiped");
+    IntStream.range(0, cluster.getNodes().size())
+        .forEach(nodeId -> consensus.deleteLog(nodeId, LeaderDirectory.getGroupId(shard)));
+    return shard;
+  }
+
+  private void waitForLostShard(int shard) {
+    // An unaccepted loss must last, so lookups get time to show a shard that has started empty.
+    scheduler.runFor(scheduler.drawLogUniform(SECOND, 10 * SECOND));
+    convergence.waitUntilEmpty(
+        Invariant.CLUSTER_CONVERGES,
+        "no status names the lost shards",
+        () -> findLostShards().contains(shard) ? List.of() : List.of(shard));
+  }
+
+  private void convergeDespiteLostShards() {
+    try {
+      converge();
+    } catch (Invariant.Stall stall) {
+      // A move or a split can leave a shard without a survivor.
+      if (!hasLayoutChanged || acceptedLossShards.containsAll(findLostShards())) {
+        throw stall;
+      }
+      acceptLoss();
+      convergeDespiteLostShards();
+    }
+  }
+
+  private void acceptLoss() {
+    acceptedLossShards = findLostShards();
+    workload.stopSubscribers();
+    checker.checkHistory();
+    checker.recordAcceptedLoss();
+    forceAllMembers();
+  }
+
+  private void importDefinitions() {
+    DefineRequest request =
+        DefineRequest.newBuilder().addAllDefinitions(checker.listDefinitions()).build();
+    if (request.getDefinitionsCount() > 0) {
+      transport.retryCall(api -> api.define(request), _ -> {});
+    }
+    convergence.waitForCalls();
+    checker.recordDefinitionImport();
+  }
+
+  private void converge() {
+    load.sendWritesFor(scheduler.drawBoolean(0.5) ? 0 : SECOND);
+    load.stopLookups();
     convergence.waitUntilReady();
     addReplacements();
     convergence.waitForPlacement();
-    convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutNotice);
+    if (acceptedLossShards.isEmpty()) {
+      convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutNotice);
+    } else {
+      workload.resynchronizeSubscribers();
+      importDefinitions();
+      // A commit before the new subscription has no notice.
+      convergence.waitForState(checker.getExpectedState(), List::of);
+    }
   }
 
   private boolean becomesReady() {
@@ -152,19 +210,24 @@ final class RecoveryPhase {
         .toList();
   }
 
-  private static boolean hasLostShard(NodeStatus status) {
-    return status.getTopology().getLostShardsCount() > 0
-        || status.getShardsList().stream()
-            .anyMatch(
-                shard ->
-                    shard
-                        .getReplica()
-                        .getRecoveryDetail()
-                        .contains("no node that --force-members lists has a log"));
+  private List<Integer> findLostShards() {
+    Set<Integer> shards = new TreeSet<>();
+    for (NodeStatus status : convergence.fetchStatuses()) {
+      shards.addAll(status.getTopology().getLostShardsList());
+      status.getShardsList().stream()
+          .filter(
+              shard ->
+                  shard
+                      .getReplica()
+                      .getRecoveryDetail()
+                      .contains("no node that --force-members lists has a log"))
+          .forEach(shard -> shards.add(shard.getShard()));
+    }
+    return List.copyOf(shards);
   }
 
   private boolean hasSurvivorInEveryGroup() {
-    return IntStream.rangeClosed(0, cluster.getShardCount())
+    return IntStream.rangeClosed(0, shardCount)
         .noneMatch(
             groupId ->
                 Collections.disjoint(consensus.getCommittedMembers(groupId).voters(), survivorIds));
@@ -189,14 +252,14 @@ final class RecoveryPhase {
     }
     if (scheduler.drawBoolean(0.3)) {
       ChangeMembershipRequest split =
-          ChangeMembershipRequest.newBuilder().setShardCount(cluster.getShardCount() + 1).build();
+          ChangeMembershipRequest.newBuilder().setShardCount(shardCount + 1).build();
       scheduleWithin(durationNanos, () -> sendMembershipChange(split));
     }
     long endNanos = scheduler.getTimeNanos() + durationNanos;
     while (scheduler.getTimeNanos() < endNanos) {
-      sendWrite(endNanos);
+      load.sendWrite(endNanos);
     }
-    crashAllNodes();
+    load.crashAllNodes();
     cluster.getNetwork().dropMessages(Network.Filter.NONE);
     oldDisks.forEach(consensus::replaceDisk);
     damagedDiskCount = oldDisks.size() + lostNodeIds.size();
@@ -207,22 +270,14 @@ final class RecoveryPhase {
 
   private void sendMembershipChange(ChangeMembershipRequest request) {
     hasLayoutChanged = true;
-    transport.sendCall(drawMemberId(), api -> api.changeMembership(request), _ -> {});
-  }
-
-  private void crashAllNodes() {
-    isReading = false;
-    IntStream.range(0, cluster.getNodes().size()).forEach(cluster::crashNode);
-    // No message outlasts this, as none outlasts its connection.
-    scheduler.runFor(500 * MILLISECOND);
-    checker.recordCrash();
+    load.sendMembershipChange(request);
   }
 
   private void isolateSurvivors() {
     // A short dead node timeout moves replicas away from the survivors.
     hasLayoutChanged |= cluster.getSettings().spareNodeCount() > 0;
     boolean dropsAllChannels = scheduler.drawBoolean(0.5);
-    int onlyChannel = scheduler.getRandom().nextInt(cluster.getShardCount() + 1);
+    int onlyChannel = scheduler.getRandom().nextInt(shardCount + 1);
     cluster
         .getNetwork()
         .dropMessages(
@@ -237,7 +292,7 @@ final class RecoveryPhase {
       // The operator repeats an interrupted recovery.
       scheduler.runFor(scheduler.drawLogUniform(10 * MILLISECOND, 3 * SECOND));
       checker.checkHistory();
-      crashAllNodes();
+      load.crashAllNodes();
       startSurvivors();
     }
     for (int count = scheduler.getRandom().nextInt(6); count > 0; count--) {
@@ -246,13 +301,12 @@ final class RecoveryPhase {
     if (isForced) {
       cluster.getMemberIds().retainAll(survivorIds);
     }
-    isReading = true;
-    scheduler.repeatWhile(() -> isReading, 20 * MILLISECOND, this::sendLookup);
+    load.startLookups();
     for (int nodeId : isForced ? List.<Integer>of() : lostNodeIds) {
       scheduler.runFor(scheduler.drawLogUniform(10 * MILLISECOND, 4 * SECOND));
       cluster.startNode(nodeId);
     }
-    lostWriteCount = checker.checkRecoveredEvidence(fetchEvidence());
+    load.checkRecoveredEvidence();
     // The recovery may have lost the addition of a node.
     survivorIds.stream()
         .filter(nodeId -> !cluster.getMemberIds().contains(nodeId))
@@ -263,7 +317,7 @@ final class RecoveryPhase {
   private void startSurvivors() {
     for (int nodeId : survivorIds) {
       scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 500 * MILLISECOND));
-      cluster.startWithRecoveryFlag(nodeId, isForced ? survivorIds : Set.of());
+      cluster.startWithRecoveryFlag(nodeId, isForced ? survivorIds : Set.of(), acceptedLossShards);
     }
   }
 
@@ -272,19 +326,6 @@ final class RecoveryPhase {
     if (!replicas.isEmpty()) {
       scheduler.drawElement(replicas).startElection();
     }
-  }
-
-  private GetResponse fetchEvidence() {
-    GetRequest request =
-        GetRequest.newBuilder()
-            .addAllKeys(
-                IntStream.range(0, writeCount).mapToObj(RecoveryChecker::getMarkerKey).toList())
-            .addAllKeys(graph.getEvidenceKeys())
-            .build();
-    CompletableFuture<GetResponse> response = new CompletableFuture<>();
-    transport.retryCall(api -> api.getEvidence(request), response::complete);
-    convergence.waitForCalls();
-    return response.join();
   }
 
   private void addReplacements() {
@@ -303,48 +344,6 @@ final class RecoveryPhase {
     return ChangeMembershipRequest.newBuilder()
         .setAdd(ClusterSettings.createNodeInfo(nodeId))
         .build();
-  }
-
-  private void sendWritesFor(long durationNanos) {
-    for (long endNanos = scheduler.getTimeNanos() + durationNanos;
-        scheduler.getTimeNanos() < endNanos; ) {
-      Invariant.CLUSTER_CONVERGES.checkProgress(
-          sendWrite(endNanos + 90 * SECOND), () -> "a write gets no response after the recovery");
-    }
-  }
-
-  /**
-   * Repeats one write until it has a response, and returns false if {@code endNanos} comes first.
-   */
-  private boolean sendWrite(long endNanos) {
-    WriteRequest.Builder builder =
-        WriteRequest.newBuilder()
-            .addChanges(Writer.createPut(RecoveryChecker.getMarkerKey(writeCount++), 0));
-    for (String key : new TreeSet<>(List.of(graph.drawEvidenceKey(), graph.drawEvidenceKey()))) {
-      builder.addChanges(
-          scheduler.drawBoolean(0.1)
-              ? Change.newBuilder().setDeleteEvidence(key).build()
-              : Writer.createPut(key, scheduler.getRandom().nextInt(8)));
-    }
-    WriteRequest request = writer.assignWriteId(builder);
-    CompletableFuture<WriteResponse> response = new CompletableFuture<>();
-    while (!response.isDone() && scheduler.getTimeNanos() < endNanos) {
-      transport.sendCall(drawMemberId(), api -> api.write(request), response::complete);
-      scheduler.runUntil(response::isDone, 200 * MILLISECOND);
-    }
-    scheduler.runFor(scheduler.drawExponential(30 * MILLISECOND));
-    return response.isDone();
-  }
-
-  private void sendLookup() {
-    LookupRequest.Builder request =
-        LookupRequest.newBuilder().setWaitMs(scheduler.drawElement(List.of(0, 0, 100)));
-    IntStream.range(0, 5).forEach(_ -> request.addKeys(graph.drawFactKey()));
-    transport.sendLookup(drawMemberId(), request.build(), (_, _) -> {});
-  }
-
-  private int drawMemberId() {
-    return scheduler.drawElement(cluster.getMemberIds());
   }
 
   private void scheduleWithin(long durationNanos, Runnable action) {

@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs one seed: a random cluster under random load and faults, its convergence, a storm under a
- * lasting fault, and the oracle. Every fifth seed ends with a {@link RecoveryPhase}.
+ * lasting fault, and the oracle. Of five seeds, one ends with a {@link RecoveryPhase}, and one with
+ * a {@link RestorePhase}.
  */
 public final class Simulation {
   /** What a seed did. Two runs of one seed have equal summaries. */
@@ -132,15 +133,17 @@ public final class Simulation {
     convergence.waitForConvergence(graph.getEvidenceKeys());
     convergence.waitForRepairs(stormRevision);
     HistoryChecker.Coverage coverage = HistoryChecker.checkHistory(cluster.getHistory(), catalog);
-    int lostWriteCount =
-        seed % 5 == 2
-            ? new RecoveryPhase(cluster, transport, convergence, catalog, graph).run()
-            : 0;
+    RecoveryLoad load = new RecoveryLoad(cluster, transport, convergence, catalog, graph);
+    if (seed % 5 == 2) {
+      new RecoveryPhase(cluster, transport, convergence, workload, load).run();
+    } else if (seed % 5 == 4) {
+      new RestorePhase(cluster, transport, convergence, workload, load).run();
+    }
     return new Summary(
         scheduler.getEventCount(),
         scheduler.getTimeNanos(),
         faults.getFaultCount() + tolerableFaults.getFaultCount(),
-        lostWriteCount,
+        load.getLostWriteCount(),
         coverage);
   }
 }

@@ -61,7 +61,7 @@ public final class SimulationCommand implements Callable<Integer> {
     System.out.printf(
         "%d seeds passed and %d failed in %d s: %d simulated s, %d events, %d faults, %d commits"
             + " (%d with an unread input), %d lookups, %d finished waits, %d listings,"
-            + " %d acknowledged writes lost by recoveries%n",
+            + " %d acknowledged writes lost by recoveries and restores%n",
         summaries.size(),
         failureCount.get(),
         (System.nanoTime() - startNanos) / Scheduler.SECOND,

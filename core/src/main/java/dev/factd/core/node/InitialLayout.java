@@ -2,6 +2,8 @@ package dev.factd.core.node;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.LayoutPlanner;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
@@ -10,7 +12,23 @@ import java.util.List;
 
 /** Computes the first layout, identically on every founding node. */
 public final class InitialLayout {
+  /** Above that of a founding layout, which a node derives from its options. */
+  private static final long RESTORED_GENERATION = 2;
+
   private InitialLayout() {}
+
+  /** Returns the first layout of a cluster that is restored from a backup of {@code original}. */
+  public static ClusterLayout createRestoredLayout(
+      ClusterLayout original, List<NodeInfo> nodes, int replicaCount, long baseRevision) {
+    ClusterLayout initial =
+        createLayout(nodes, Layouts.getShardMap(original).shardCount(), replicaCount);
+    return ShardFounding.planNextLayout(initial, _ -> true).orElseThrow().toBuilder()
+        .setFoundingShardCount(original.getFoundingShardCount())
+        .setGeneration(RESTORED_GENERATION)
+        .setRestoreRevision(baseRevision)
+        .setClusterUid(original.getClusterUid())
+        .build();
+  }
 
   static ClusterLayout createLayout(NodeConfig config) {
     if (config.initialNodes().isEmpty()) {

@@ -8,7 +8,6 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.node.InitialLayout;
 import dev.factd.core.placement.Layouts;
-import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the data directories of a new cluster from a backup. One thread uses an instance. */
 public final class Restorer {
-  /** Above that of a founding layout, which a node derives from its options. */
-  private static final long LAYOUT_GENERATION = 2;
-
   /**
    * Describes the restored cluster.
    *
@@ -97,14 +93,7 @@ public final class Restorer {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
-    ClusterLayout initial =
-        InitialLayout.createLayout(nodes, Layouts.getShardMap(original).shardCount(), replicaCount);
-    return ShardFounding.planNextLayout(initial, _ -> true).orElseThrow().toBuilder()
-        .setFoundingShardCount(original.getFoundingShardCount())
-        .setGeneration(LAYOUT_GENERATION)
-        .setRestoreRevision(base)
-        .setClusterUid(original.getClusterUid())
-        .build();
+    return InitialLayout.createRestoredLayout(original, nodes, replicaCount, base);
   }
 
   private void writeGroup(

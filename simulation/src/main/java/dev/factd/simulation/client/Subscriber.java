@@ -55,6 +55,10 @@ public final class Subscriber {
     scheduler.repeatWhile(() -> true, 100 * MILLISECOND, this::reconnectStreams);
   }
 
+  String getSubscriptionName() {
+    return subscription.getName();
+  }
+
   /** Sets the probability that a stream breaks before a batch is processed or acknowledged. */
   public void setCrashProbability(double probability) {
     crashProbability = probability;
@@ -83,6 +87,9 @@ public final class Subscriber {
   }
 
   private void reconnectStreams() {
+    if (isAbsent) {
+      return;
+    }
     for (int nodeId =
             connections.stream().mapToInt(connection -> connection.nodeId).max().orElseThrow() + 1;
         nodeId < cluster.getNodes().size();
@@ -91,7 +98,7 @@ public final class Subscriber {
     }
     connections.replaceAll(
         connection ->
-            isAbsent || connection.stream.isOpen()
+            connection.stream.isOpen()
                 ? connection
                 : new Connection(connection.consumerId, connection.nodeId));
   }

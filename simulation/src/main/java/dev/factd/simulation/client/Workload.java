@@ -3,6 +3,7 @@ package dev.factd.simulation.client;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupRequest;
@@ -26,6 +27,8 @@ import java.util.TreeMap;
 /** All clients of a random simulation: writers, readers, workers and subscribers. */
 public final class Workload {
   private static final String ABANDONED_SUBSCRIPTION = "abandoned";
+  public static final SubscribeRequest AUDIT_SUBSCRIPTION =
+      SubscribeRequest.newBuilder().setName("audit").build();
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -65,11 +68,10 @@ public final class Workload {
 
   /** Creates the subscription from which the oracle learns every commit, then starts the load. */
   public void start(Runnable onStarted) {
-    SubscribeRequest audit = SubscribeRequest.newBuilder().setName("audit").build();
     transport.retryCall(
-        api -> api.subscribe(audit),
+        api -> api.subscribe(AUDIT_SUBSCRIPTION),
         response -> {
-          startSubscriber(audit, 0);
+          startSubscriber(AUDIT_SUBSCRIPTION, 0);
           startLoad();
           onStarted.run();
         });
@@ -114,6 +116,42 @@ public final class Workload {
           UnsubscribeRequest.newBuilder().setName(ABANDONED_SUBSCRIPTION).build();
       transport.retryCall(api -> api.unsubscribe(request), response -> {});
     }
+  }
+
+  /** Closes all consumers' streams. Call it before a restore or the loss of a shard. */
+  public void stopSubscribers() {
+    subscribers.forEach(subscriber -> subscriber.setAbsent(true));
+  }
+
+  /** Deletes the stopped subscribers' subscriptions, and creates the oracle's again. */
+  public void resynchronizeSubscribers() {
+    for (Subscriber subscriber : subscribers) {
+      UnsubscribeRequest.Builder request =
+          UnsubscribeRequest.newBuilder().setName(subscriber.getSubscriptionName());
+      transport.retryCall(
+          NodeApi::createRequestId,
+          id ->
+              transport.retryCall(
+                  api -> api.unsubscribe(request.setRequestId(id.getRequestId()).build()),
+                  _ -> {
+                    if (request.getName().equals(AUDIT_SUBSCRIPTION.getName())) {
+                      recreateAuditSubscription();
+                    }
+                  }));
+    }
+    subscribers.clear();
+  }
+
+  /** The request id keeps a delayed attempt of the preceding delete from undoing it. */
+  private void recreateAuditSubscription() {
+    transport.retryCall(
+        NodeApi::createRequestId,
+        id ->
+            transport.retryCall(
+                api ->
+                    api.subscribe(
+                        AUDIT_SUBSCRIPTION.toBuilder().setRequestId(id.getRequestId()).build()),
+                _ -> startSubscriber(AUDIT_SUBSCRIPTION, 0)));
   }
 
   public void defineFacts(List<String> keys) {

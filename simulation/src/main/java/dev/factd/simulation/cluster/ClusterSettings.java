@@ -53,7 +53,11 @@ public record ClusterSettings(
         .build();
   }
 
-  NodeConfig createNodeConfig(int nodeId, boolean isDiskTrusted, Set<Integer> survivorIds) {
+  NodeConfig createNodeConfig(
+      int nodeId,
+      boolean isDiskTrusted,
+      Set<Integer> survivorIds,
+      List<Integer> acceptedLossShards) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
             .mapToObj(ClusterSettings::createNodeInfo)
@@ -68,7 +72,7 @@ public record ClusterSettings(
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         survivorIds,
-        List.of(),
+        acceptedLossShards,
         isDiskTrusted);
   }
 }

@@ -2,12 +2,14 @@ package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.History;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -106,7 +108,8 @@ public final class SimulatedCluster {
   public void startNode(int nodeId, boolean isDiskTrusted) {
     if (!getNode(nodeId).getProcess().isRunning()) {
       scheduler.trace(() -> "node " + nodeId + " starts");
-      nodes.set(nodeId, new SimulatedNode(this, nodeId, isDiskTrusted, RecoveryOverride.NONE));
+      nodes.set(
+          nodeId, new SimulatedNode(this, nodeId, isDiskTrusted, RecoveryOverride.NONE, List.of()));
     }
   }
 
@@ -115,15 +118,36 @@ public final class SimulatedCluster {
    * empty.
    */
   public void startWithRecoveryFlag(int nodeId, Set<Integer> survivorIds) {
+    startWithRecoveryFlag(nodeId, survivorIds, List.of());
+  }
+
+  /** Adds --accept-loss unless {@code acceptedLossShards} is empty. */
+  public void startWithRecoveryFlag(
+      int nodeId, Set<Integer> survivorIds, List<Integer> acceptedLossShards) {
     RecoveryOverride override = consensus.createOverride(survivorIds.isEmpty(), survivorIds);
-    scheduler.trace(() -> "node " + nodeId + " starts with " + override);
-    nodes.set(nodeId, new SimulatedNode(this, nodeId, override.isDiskTrusted(), override));
+    scheduler.trace(
+        () ->
+            "node "
+                + nodeId
+                + " starts with "
+                + override
+                + ", acceptedLossShards="
+                + acceptedLossShards);
+    nodes.set(
+        nodeId,
+        new SimulatedNode(this, nodeId, override.isDiskTrusted(), override, acceptedLossShards));
+  }
+
+  /** Gives crashed nodes the disks of a restore, whose layout generations start again. */
+  public void installRestoredDisks(Map<Integer, Disk> disks) {
+    voterSets.clear();
+    disks.forEach(consensus::replaceDisk);
   }
 
   /** Starts a node with an empty disk, and returns its id, which is the next unused one. */
   public int startEmptyNode() {
     int nodeId = nodes.size();
-    nodes.add(new SimulatedNode(this, nodeId, false, RecoveryOverride.NONE));
+    nodes.add(new SimulatedNode(this, nodeId, false, RecoveryOverride.NONE, List.of()));
     return nodeId;
   }
 

@@ -48,7 +48,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private @Nullable Replica rootReplica;
 
   SimulatedNode(
-      SimulatedCluster cluster, int nodeId, boolean isDiskTrusted, RecoveryOverride override) {
+      SimulatedCluster cluster,
+      int nodeId,
+      boolean isDiskTrusted,
+      RecoveryOverride override,
+      List<Integer> acceptedLossShards) {
     ClusterSettings settings = cluster.getSettings();
     this.cluster = cluster;
     this.nodeId = nodeId;
@@ -63,7 +67,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
             .toList();
     consensusFactory =
         cluster.getConsensus().createFactory(nodeId, process, override, this::recordReplica);
-    node = new Node(settings.createNodeConfig(nodeId, isDiskTrusted, override.survivors()), this);
+    node =
+        new Node(
+            settings.createNodeConfig(
+                nodeId, isDiskTrusted, override.survivors(), acceptedLossShards),
+            this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();
   }
@@ -74,7 +82,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   }
 
   /** Returns the API without the oracle. */
-  public NodeApi getApi() {
+  public Node getApi() {
     return node;
   }
 

@@ -1,6 +1,11 @@
 package dev.factd.simulation.consensus;
 
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.wire.ClusterLayout;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,6 +16,23 @@ public final class Disk {
   final Map<Integer, RaftLog> logs = new TreeMap<>();
   final Set<Integer> quarantinedGroupIds = new TreeSet<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
+
+  /** Returns a disk as a restore writes it, with a layout and no group yet. */
+  public static Disk createRestored(ClusterLayout layout) {
+    Disk disk = new Disk();
+    disk.layout = layout;
+    return disk;
+  }
+
+  /** Adds a group whose log consists of {@code state}, at the term and index of the restore. */
+  public void addRestoredGroup(int groupId, Members members, ByteString state) {
+    long base = layout.getRestoreRevision();
+    Membership membership = new Membership(members, List.of());
+    RaftLog log = new RaftLog(membership);
+    log.term = base;
+    log.putSnapshot(new RaftLog.Snapshot(new LogPosition(base, base), membership, state));
+    logs.put(groupId, log);
+  }
 
   /**
    * Replaces one group's log with that of {@code source}, which may have none, and returns this.

@@ -63,11 +63,13 @@ public final class SimulatedConsensus {
    * replace committed entries, or be founded again, so only the API's oracle checks it.
    */
   public RecoveryOverride createOverride(boolean isDiskTrusted, Set<Integer> survivorIds) {
+    return new RecoveryOverride(isDiskTrusted, survivorIds, beginLossOfEntries());
+  }
+
+  /** Ends the checks of committed entries, and returns the time in microseconds since 1970. */
+  public long beginLossOfEntries() {
     mayHaveLostEntries = true;
-    return new RecoveryOverride(
-        isDiskTrusted,
-        survivorIds,
-        START_CLOCK_MICROS + scheduler.getTimeNanos() / Scheduler.MICROSECOND);
+    return START_CLOCK_MICROS + scheduler.getTimeNanos() / Scheduler.MICROSECOND;
   }
 
   public ConsensusFactory createFactory(
@@ -252,7 +254,7 @@ public final class SimulatedConsensus {
     replicas.remove(new Address(nodeId, groupId));
   }
 
-  void deleteLog(int nodeId, int groupId) {
+  public void deleteLog(int nodeId, int groupId) {
     getDisk(nodeId).logs.remove(groupId);
   }
 

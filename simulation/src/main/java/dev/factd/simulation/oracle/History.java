@@ -200,6 +200,11 @@ public final class History {
     return knownVersions.getOrDefault(key, KnownVersions.NONE);
   }
 
+  /** After a restore, a fact may return to an older version. */
+  void clearKnownVersions() {
+    knownVersions.clear();
+  }
+
   void recordRevision(long revision) {
     knownRevision = Math.max(knownRevision, revision);
   }

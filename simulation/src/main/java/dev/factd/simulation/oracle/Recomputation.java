@@ -77,10 +77,7 @@ final class Recomputation {
       evaluation.state = State.UNDEFINED;
       return evaluation;
     }
-    Definition definition =
-        Objects.requireNonNullElse(
-            log.findRedefinition(factKey, revision), catalog.getInitialDefinition(factKey));
-    Program program = catalog.getProgram(definition.getParameters());
+    Program program = catalog.getProgram(getDefinition(factKey).getParameters());
     evaluation.function = program.function();
     evaluation.functionVersion = log.getFunctionVersion(program.function(), revision);
     evaluation.closure.add(Key.ofFact(factKey));
@@ -91,6 +88,11 @@ final class Recomputation {
       evaluation.value = returned.value();
     }
     return evaluation;
+  }
+
+  Definition getDefinition(String factKey) {
+    return Objects.requireNonNullElse(
+        log.findRedefinition(factKey, revision), catalog.getInitialDefinition(factKey));
   }
 
   Set<Long> getCandidateValues(Key evidenceKey) {

@@ -1,30 +1,37 @@
 package dev.factd.simulation.oracle;
 
+import static dev.factd.simulation.runtime.Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES;
 import static dev.factd.simulation.runtime.Invariant.RECOVERED_STATE_IS_CONSISTENT;
 import static dev.factd.simulation.runtime.Invariant.RECOVERY_REUSES_NO_NUMBER;
 
+import com.google.common.collect.Comparators;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.Notice;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Values;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The oracle of a recovery that may lose acknowledged writes. It starts from a converged cluster.
- * From then on, one client sends one write at a time. Each changes only evidence, and puts its own
- * marker key. The surviving writes need not be a prefix: a survivor may have been a deposed leader,
- * with a later write in its log but not an earlier one.
+ * The oracle of a recovery or restore that may lose acknowledged writes. It starts from a converged
+ * cluster. From then on, one client sends one write at a time. Each changes only evidence, and puts
+ * its own marker key. The surviving writes need not be a prefix: a survivor may have been a deposed
+ * leader, with a later write in its log but not an earlier one.
  */
 public final class RecoveryChecker {
   private static final Comparator<FencingToken> TOKEN_ORDER =
@@ -47,6 +54,10 @@ public final class RecoveryChecker {
   private final int firstWriteIndex;
   private Crash crash;
   private List<History.Write> survivingWrites = List.of();
+  private List<History.Write> writesBeforeBackup = List.of();
+  // Not null after a restore.
+  private @Nullable Map<String, Long> restoredVersions;
+  private long definitionsLostUntilNanos;
 
   public RecoveryChecker(History history, Catalog catalog) {
     this.history = history;
@@ -66,6 +77,40 @@ public final class RecoveryChecker {
   public void recordCrash() {
     crash = captureCrash();
     history.revisionBeforeRecovery = crash.revision;
+  }
+
+  /** Call it before the first capture of a backup, while no write is in flight. */
+  public void recordBackupStart() {
+    writesBeforeBackup =
+        Stream.concat(survivingWrites.stream(), listWrites().stream().skip(crash.writeCount))
+            .toList();
+  }
+
+  /** Call it after {@link #recordCrash}, with the version of each fact in the backup. */
+  public void recordRestore(Map<String, Long> versions) {
+    restoredVersions = versions;
+    history.clearKnownVersions();
+  }
+
+  /** From now until {@link #recordDefinitionImport}, any fact may be NOT_FOUND. */
+  public void recordAcceptedLoss() {
+    definitionsLostUntilNanos = History.NEVER;
+  }
+
+  public void recordDefinitionImport() {
+    definitionsLostUntilNanos = history.scheduler.getTimeNanos();
+  }
+
+  /** Returns the definition of every fact that must exist. */
+  public List<Definition> listDefinitions() {
+    return catalog.getFactKeys().stream()
+        .filter(this::mustExist)
+        .map(initialState.recomputation::getDefinition)
+        .toList();
+  }
+
+  private boolean mustExist(String key) {
+    return initialState.getExpectedStatus(key) != FactStatus.FACT_STATUS_NOT_FOUND;
   }
 
   private Crash captureCrash() {
@@ -90,6 +135,9 @@ public final class RecoveryChecker {
             .filter(index -> response.getRecords(index).getVersion() > 0)
             .mapToObj(writes::get)
             .toList();
+    P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+        restoredVersions == null || survivingWrites.containsAll(writesBeforeBackup),
+        () -> "the backup lacks a write that was acknowledged before it started: " + response);
     Recomputation expected = getExpectedState().recomputation;
     for (EvidenceRecord record : response.getRecordsList()) {
       RECOVERED_STATE_IS_CONSISTENT.check(
@@ -132,15 +180,15 @@ public final class RecoveryChecker {
     return keys;
   }
 
-  /** Checks every lookup, lease and write since the recovery. */
+  /** Checks every lookup, lease, notice and write since the recovery. */
   public void checkHistory() {
     List<Period> periods = listPeriods();
     for (History.Lookup lookup : history.lookups) {
-      if (lookup.start().timeNanos() > crash.timeNanos
-          && lookup.result().getStatus() == FactStatus.FACT_STATUS_VALID) {
-        checkValidResult(lookup, periods);
+      if (lookup.start().timeNanos() > crash.timeNanos) {
+        checkLookup(lookup, periods);
       }
     }
+    history.notices.values().forEach(notices -> checkCommitOrder(notices.values()));
     history.grants.forEach(
         (id, grant) -> {
           History.LeaseId earlierId = crash.leaseIds.get(grant.key);
@@ -158,10 +206,36 @@ public final class RecoveryChecker {
     }
   }
 
+  /** A subscriber keeps the value with the highest version, so that must be the newest value. */
+  private static void checkCommitOrder(Collection<Notice> noticesByVersion) {
+    List<Notice> commits =
+        noticesByVersion.stream()
+            .filter(notice -> !notice.getIsWithdrawn() && !notice.getIsDeleted())
+            .toList();
+    RECOVERED_STATE_IS_CONSISTENT.check(
+        Comparators.isInOrder(commits, Comparator.comparingLong(Notice::getRevision)),
+        () -> "a superseded commit has a higher version than its successor: " + commits);
+  }
+
+  private void checkLookup(History.Lookup lookup, List<Period> periods) {
+    FactStatus status = lookup.result().getStatus();
+    P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
+        status != FactStatus.FACT_STATUS_NOT_FOUND
+            || !mustExist(lookup.key())
+            || lookup.start().timeNanos() <= definitionsLostUntilNanos,
+        () -> lookup + " lacks a definition whose loss the operator has not accepted");
+    if (status == FactStatus.FACT_STATUS_VALID) {
+      checkValidResult(lookup, periods);
+    }
+  }
+
   private void checkValidResult(History.Lookup lookup, List<Period> periods) {
     long version = lookup.result().getVersion();
+    boolean isRestored =
+        restoredVersions != null && restoredVersions.getOrDefault(lookup.key(), 0L) == version;
     RECOVERY_REUSES_NO_NUMBER.check(
-        version > getVersionAtCrash(lookup.key()) && version >= lookup.knownVersions().newest(),
+        (isRestored || version > getVersionAtCrash(lookup.key()))
+            && version >= lookup.knownVersions().newest(),
         () ->
             lookup
                 + " follows version "

@@ -39,10 +39,14 @@ public enum Invariant {
   /** A listing has every fact that matched throughout, and no fact that does not match. */
   LISTING_MATCHES_FACTS,
   /**
-   * A recovery keeps or loses each write as a whole, and VALID values follow from those it keeps.
+   * A recovery or restore keeps or loses each write as a whole, VALID values follow from those it
+   * keeps, and no superseded value gets a higher version.
    */
   RECOVERED_STATE_IS_CONSISTENT,
-  /** After a recovery, revisions, fact versions and fencing tokens exceed all earlier ones. */
+  /**
+   * After a recovery or restore, new revisions, fact versions and fencing tokens exceed all earlier
+   * ones.
+   */
   RECOVERY_REUSES_NO_NUMBER,
   /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */
   REQUEST_IS_ANSWERED,
