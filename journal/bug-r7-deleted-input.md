@@ -24,7 +24,6 @@ delete, in spare bits of its flags, and the shard logs the delete first. A delet
 
 **Cost.** Each such change causes a pass over the inputs of the blocked batch reads. A FAILED later input still shows only when it is the first missing one.
 
-**Left.** An input that was VALID when the read was parked is not watched, so its later delete withdraws nothing until the blocked input is repaired. Watching it would repeat the run at each of its changes.
-`deleteOfAValidInputOfABlockedBatchReadWithdrawsTheReader` is expected to fail.
+**Left.** An input that was VALID when the read was parked was not watched. That was [fixed later](bug-blocked-batch-read.md).
 
 **Test.** `WithdrawalTest.deletedInputBehindABlockedOneInABatchReadWithdrawsTheReader`.

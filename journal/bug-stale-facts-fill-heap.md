@@ -12,8 +12,7 @@ An independent tester (a model) of this fix found that lookups still created tas
 
 **Option not taken.** Reserving heap for every defined fact would refuse graphs that never go stale all at once, and would not help data that is already stored.
 
-**Cost.** The default backlog of defines is half as large. Past the limit, waits and sweeps pause and the stale count is too low. If failed facts, or facts without a worker, fill the
-limit, that lasts, and further facts of their function are not repaired: `factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit` is expected to fail. Release 0.4.0 held about
-three times as many such facts before it exited. The inputs that queued repairs request always get tasks, since those repairs could not finish otherwise.
+**Cost.** The default backlog of defines is half as large. Past the limit, the stale count is too low. Waits and sweeps also paused there, which was
+[a bug of its own](bug-blocked-facts-fill-task-limit.md). The inputs that queued repairs request always get tasks, since those repairs could not finish otherwise.
 
 **Test.** `HeapBudgetTest.staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.

@@ -18,10 +18,13 @@ may have read the key. That value also replaces the special case for facts that 
 | Log the keys later, in the background | A client could see a failure whose keys a new leader lacks, while the record has those of the previous failure. |
 
 **Cost.** A withdrawal logs its record twice, and a failure with other keys than the last logs it again. A failed fact takes 8 bytes for each key, and about 12 more,
-on every replica. The keys are left out above 64, in a memory shortage, and if the run failed through one of several inputs that it read at once. Such a fact, and one that 0.4.0 withdrew, still delays waits
+on every replica. The keys are left out in a memory shortage, and above 256 besides those that the run's closure lists itself. Such a fact, and one that 0.4.0 withdrew, still delays waits
 on a new leader until it has run again or is deleted. Records of directory format 3 have a new flag.
 
-**What remains.** A second tester (a model) showed the batch read. Treating such a fact as independent while it has no worker would end the block, but a wait
-could then be done while a dependent is STALE. `factWithManyKeysBlocksNoUnrelatedWaitAfterAnElection` is expected to fail.
+**Second round.** Another tester (a model) showed the block after a batch read with under 10 keys. [Such a run now has all its keys](bug-blocked-batch-read.md). The limit of 64 keys in all was also
+lifted: a commit would store the listed keys too. A new leader reads them from the record when it needs them, so they take no heap. A failed fact behind a wide input now takes up to 2 KiB instead of 512 bytes.
 
-**Test.** `WaitCoverageTest.failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection` and `newLeaderKnowsTheLastFailedRunOfAWithdrawnFact`.
+**What remains.** Behind an input with more keys, every reader would repeat them, or the record would have to refer to another shard's failed run. Treating such a fact as independent while it has no worker would end the block, but a wait
+could then be done while a dependent is STALE. `factBehindAnInputWithManyKeysBlocksNoUnrelatedWaitAfterAnElection` is expected to fail.
+
+**Test.** `WaitCoverageTest.failedFactWithoutAWorkerBlocksNoUnrelatedWaitAfterAnElection`, `factWithManyKeysBlocksNoUnrelatedWaitAfterAnElection` and `newLeaderKnowsTheLastFailedRunOfAWithdrawnFact`.

@@ -34,7 +34,7 @@ final class DependencyMatcher {
     Dependence dependence = matchCommit(record);
     return dependence == Dependence.DEPENDENT || record.hasValue()
         ? dependence
-        : dependence.or(matchRuns(repairs.getRunReads(record)));
+        : dependence.or(matchRuns(record));
   }
 
   private Dependence matchCommit(FactRecord record) {
@@ -46,8 +46,10 @@ final class DependencyMatcher {
         : commitMatcher.matchClosure(builder.expandClosure(record));
   }
 
-  private Dependence matchRuns(RunReads reads) {
+  private Dependence matchRuns(FactRecord record) {
+    RunReads reads = repairs.getRunReads(record);
     if (reads.requiredInputs().longStream().anyMatch(isKeyHash)
+        || reads.getLoggedKeyHashes(record).stream().anyMatch(isKeyHash::test)
         || reads.inheritedKeyHashes().stream().anyMatch(isKeyHash::test)) {
       return Dependence.DEPENDENT;
     }

@@ -56,11 +56,11 @@ final class FactLister {
     }
     // While the leader builds its reverse index, every record is a candidate.
     long pageEnd =
-        keyHash != 0 && repairs.hasProcessedRevision(0)
+        keyHash != 0 && hasAllTasks(0)
             ? collectDependents(keyHash, request.getCursor(), hashes)
             : store.getTable().collectPage(request.getCursor(), CANDIDATE_COUNT, hashes);
     if (!matchesStatus(request, FactStatus.FACT_STATUS_VALID)
-        && repairs.hasProcessedRevision(evidence.getRevision())) {
+        && hasAllTasks(evidence.getRevision())) {
       if (!repairs.hasRepairs() && log.getPendingCount() == 0) {
         return ListFactsResponse.getDefaultInstance();
       }
@@ -86,6 +86,10 @@ final class FactLister {
     return (request.getOmitFacts() ? page.clearFacts() : page)
         .addAllGroups(groups.getGroups())
         .build();
+  }
+
+  private boolean hasAllTasks(long revision) {
+    return repairs.hasProcessedRevision(revision) && !repairs.hasSkippedFacts();
   }
 
   private static boolean matchesNames(ListFactsRequest request, FactRecord record) {

@@ -23,7 +23,7 @@ final class FollowedWrites {
   // A write with at most this many candidates is not counted.
   private static final int EXEMPT_CANDIDATE_COUNT = 1024;
   // A single write may have more.
-  private static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
+  static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
 
   private final LoadingCache<ProgressQuery, WriteProgress> writes;
   private final CoalescedTask expiry;

@@ -37,10 +37,18 @@ public interface RepairView {
    */
   boolean hasProcessedRevision(long revision);
 
+  /**
+   * Whether the node's limit has left stale facts without a task. Only {@link #findRepair} and
+   * {@link #getRunReads} cover those, so the caller must scan the shard's table for them.
+   */
+  boolean hasSkippedFacts();
+
   /** Returns the answer to a lookup of an applied record that has no pending write. */
   LookupResult.Builder describeFact(@Nullable FactRecord record);
 
-  /** Returns null, at the cost of one hash table probe, if the fact has no repair. */
+  /**
+   * Returns null if the fact has no repair. That costs one probe unless {@link #hasSkippedFacts}.
+   */
   @Nullable Repair findRepair(long factHash);
 
   boolean hasRepairs();

@@ -2,7 +2,6 @@ package dev.factd.core.inspect;
 
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
@@ -13,10 +12,9 @@ import java.util.List;
  *
  * @param settledClosure what the last settled run read
  * @param requiredInputs the input facts that this run asked for and did not get
- * @param inheritedKeyHashes the keys that the first such input depends on, or that an earlier
- *     leader has logged
+ * @param inheritedKeyHashes the keys that the first such input depends on
  * @param isTruncated whether {@code inheritedKeyHashes} lacks some of those keys, or the run asked
- *     for further inputs with that one
+ *     for further inputs with that one, whose keys {@code settledClosure} lacks
  * @param laterClosure what later runs read or asked for
  * @param unlistedDependence the dependence on any key that is missing here: UNLOGGED or UNKNOWN
  *     after runs under an earlier leader, and UNKNOWN beyond the size limit of {@code laterClosure}
@@ -28,22 +26,23 @@ public record RunReads(
     boolean isTruncated,
     Closure laterClosure,
     Dependence unlistedDependence) {
-  public static final RunReads NONE = createFromKeys(List.of(), Dependence.INDEPENDENT);
-  private static final RunReads UNLOGGED = createFromKeys(List.of(), Dependence.UNLOGGED);
-  private static final RunReads LOST = createFromKeys(List.of(), Dependence.UNKNOWN);
+  public static final RunReads NONE = createEmpty(Dependence.INDEPENDENT);
+  public static final RunReads UNLOGGED = createEmpty(Dependence.UNLOGGED);
+  public static final RunReads LOST = createEmpty(Dependence.UNKNOWN);
 
-  /** Returns what a new leader knows of a fact without a value. */
-  public static RunReads readFromRecord(FactRecord record) {
-    FactAnnotations annotations = record.getAnnotations();
-    if (annotations.hasRunKeys()) {
-      return createFromKeys(annotations.getRunKeys().getHashesList(), Dependence.UNLOGGED);
-    }
-    return record.hasStaleMark() ? LOST : UNLOGGED;
+  private static RunReads createEmpty(Dependence unlistedDependence) {
+    return new RunReads(
+        Closure.EMPTY, LongSets.EMPTY_SET, List.of(), false, Closure.EMPTY, unlistedDependence);
   }
 
-  private static RunReads createFromKeys(List<Long> keyHashes, Dependence unlistedDependence) {
-    return new RunReads(
-        Closure.EMPTY, LongSets.EMPTY_SET, keyHashes, false, Closure.EMPTY, unlistedDependence);
+  /**
+   * Returns the keys of the runs before this task's, until it has had a settled run. Only {@code
+   * record} has them, since they would not fit into the heap for every task.
+   */
+  public List<Long> getLoggedKeyHashes(FactRecord record) {
+    return settledClosure.getEntryCount() == 0
+        ? record.getAnnotations().getRunKeys().getHashesList()
+        : List.of();
   }
 
   public RunReads withLaterClosure(Closure closure, boolean areReadsLost) {

@@ -35,6 +35,7 @@ final class WriteProgress {
 
   // For each candidate, the least time between two passes. It is about 20 times a candidate's cost.
   private static final long PASS_INTERVAL_NANOS = 2_000;
+  private static final long NO_CURSOR = -1;
   private static final ShardProgress SCANNING =
       ShardProgress.newBuilder()
           .setProgress(RepairProgress.newBuilder().setIsScanning(true))
@@ -61,6 +62,10 @@ final class WriteProgress {
   private LongArrayList uncheckedHashes = new LongArrayList();
   private Pass pass = new Pass();
   private Pass previousPass = new Pass();
+  // The next page of a scan of the whole table, which replaces the other sources of candidates
+  // while stale facts lack a task. A pass continues it up to EXACT_COUNT stale dependents.
+  private long scanCursor = NO_CURSOR;
+  private boolean hasScanReservation;
   private boolean isPassUnfinished;
   private boolean hasCandidates;
   // The number of candidates that were last dropped.
@@ -112,8 +117,10 @@ final class WriteProgress {
     return !callbacks.isEmpty();
   }
 
+  /** A running scan counts as the whole budget, so that a shard runs one at a time. */
   long countCandidates() {
-    return (long) unvisitedTags.size()
+    return (hasScanReservation ? FollowedWrites.MAX_TOTAL_CANDIDATE_COUNT : 0L)
+        + unvisitedTags.size()
         + visitedTags.size()
         + unindexedHashes.size()
         + uncheckedHashes.size()
@@ -124,12 +131,14 @@ final class WriteProgress {
   void dropCandidates() {
     droppedCount = countCandidates();
     hasCandidates = false;
+    scanCursor = NO_CURSOR;
     pass = new Pass();
     clearPassState();
   }
 
   private void clearPassState() {
     isPassUnfinished = false;
+    hasScanReservation = false;
     previousPass = new Pass();
     uncheckedHashes = new LongArrayList();
     unvisitedTags = new IntArrayList();
@@ -155,7 +164,12 @@ final class WriteProgress {
       if (!isPassUnfinished) {
         startPass();
       }
-      runStep();
+      if (scanCursor == 0) {
+        // A pending definition may reach the table behind the cursor.
+        log.addCallback(() -> loop.execute(this::runStep), () -> {});
+      } else {
+        runStep();
+      }
     }
   }
 
@@ -168,6 +182,10 @@ final class WriteProgress {
       return;
     }
     hasCandidates = true;
+    if (repairs.hasSkippedFacts()) {
+      scanCursor = 0;
+      return;
+    }
     if (keys.areIndexed()) {
       unvisitedKeyHashes.addAll(query.getKeyHashesList());
     }
@@ -190,6 +208,8 @@ final class WriteProgress {
           store.getTable().collectByTag(tag, uncheckedHashes);
           uncheckedHashes.removeIf((long hash) -> unindexedHashes.contains(hash));
         }
+      } else if (scanCursor != NO_CURSOR && pass.getStaleCount() < EXACT_COUNT) {
+        collectPage();
       } else if (unvisitedKeyHashes.isEmpty()) {
         finishPass();
         return;
@@ -201,12 +221,22 @@ final class WriteProgress {
         return;
       }
     }
-    if (budget.tryReserve(this, countCandidates())) {
+    boolean isScanRunning = scanCursor != NO_CURSOR;
+    if (budget.tryReserve(
+        this, isScanRunning ? FollowedWrites.MAX_TOTAL_CANDIDATE_COUNT : countCandidates())) {
+      hasScanReservation = isScanRunning;
       loop.execute(this::runStep);
     } else {
       dropCandidates();
       runCallbacks(createDeferredReply());
     }
+  }
+
+  private void collectPage() {
+    long nextCursor = store.getTable().collectPage(scanCursor, STEP_SIZE, uncheckedHashes);
+    scanCursor = nextCursor == 0 ? NO_CURSOR : nextCursor;
+    unindexedHashes.clear();
+    unindexedHashes.addAll(uncheckedHashes);
   }
 
   private void checkCandidate(long hash) {
@@ -249,6 +279,7 @@ final class WriteProgress {
         RepairProgress.newBuilder()
             .setStaleCount(pass.getStaleCount())
             .setFailedCount(pass.failedHashes.size())
+            .setIsScanning(scanCursor != NO_CURSOR)
             .build();
     passEndNanos = loop.getNanoTime();
     passIntervalNanos = PASS_INTERVAL_NANOS * pass.estimateCost();

@@ -1,7 +1,5 @@
 package dev.factd.core.memory;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,10 +19,8 @@ public final class HeapBudgets {
   private static final int RESULT_DIVISOR = 32;
   private static final long MAX_RESULT_BYTES = 1L << 30;
   private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
-  // The tasks of other shards cannot take this part of a shard's equal share.
-  private static final int RESERVED_TASK_DIVISOR = 4;
 
-  private final Map<Integer, Integer> taskCountsByShard = new ConcurrentHashMap<>();
+  private final AtomicLong taskCount = new AtomicLong();
   private final AtomicLong resultBytes = new AtomicLong();
   private volatile long heapBytes = Long.MAX_VALUE;
   private volatile int replicaCount = 1;
@@ -49,19 +45,19 @@ public final class HeapBudgets {
     return heapBytes / LEASE_DIVISOR / replicaCount;
   }
 
-  /** Records the number of a leader's tasks, which is 0 once its term has ended. */
-  public void setTaskCount(int shard, int taskCount) {
-    taskCountsByShard.put(shard, taskCount);
+  /** Returns the number of tasks that the node's leaders may have together. */
+  public long getMaxTaskCount() {
+    return heapBytes / HEAP_BYTES_PER_TASK;
   }
 
-  /** Returns the number of tasks that the leader of {@code shard} may have beside the others. */
-  public long getMaxTaskCount(int shard) {
-    long nodeLimit = heapBytes / HEAP_BYTES_PER_TASK;
-    long otherCount = 0;
-    for (Map.Entry<Integer, Integer> entry : taskCountsByShard.entrySet()) {
-      otherCount += entry.getKey() == shard ? 0 : entry.getValue();
-    }
-    return Math.max(nodeLimit - otherCount, nodeLimit / RESERVED_TASK_DIVISOR / replicaCount);
+  /** Returns an equal share of {@link #getMaxTaskCount} among the node's replicas. */
+  public long getTaskShare() {
+    return getMaxTaskCount() / replicaCount;
+  }
+
+  /** Adds {@code delta} to the number of tasks of the node's leaders, and returns that number. */
+  public long addTaskCount(long delta) {
+    return delta == 0 ? taskCount.get() : taskCount.addAndGet(delta);
   }
 
   /**

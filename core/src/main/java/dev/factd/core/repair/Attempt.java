@@ -16,6 +16,12 @@ final class Attempt {
   /** Whether the run asked for several inputs at once, of which only one blocks it at a time. */
   boolean isBatchRead;
 
+  /**
+   * The keys of {@link #closure} and of all inputs of that read, without their versions, or null
+   * while they are unknown. BlockedBatches writes it.
+   */
+  @Nullable Closure batchKeys;
+
   /** The inputs were left out of {@link #closure} for lack of memory. */
   boolean areInputsOmitted;
 

@@ -44,6 +44,7 @@ final class HintCache {
   void removeHints(Task task) {
     if (task.hints != null) {
       task.hints = null;
+      task.batchHints = null;
       totalBytes -= byteCounts.removeInt(task);
     }
   }

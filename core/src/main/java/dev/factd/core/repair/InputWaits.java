@@ -8,12 +8,10 @@ import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -38,25 +36,21 @@ final class InputWaits {
 
   private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int RECHECKED_INPUTS_PER_TICK = 16_384;
-
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
   private final EvidenceTable evidence;
   // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
-  // The tasks that require several inputs, of which the first is or was blocked.
-  private final SequencedSet<Task> blockedBatchTasks = new ReferenceLinkedOpenHashSet<>();
-  // The present pass has yet to check at most this many tasks at the start of blockedBatchTasks.
-  private int uncheckedTaskCount;
-  private long checkedChangeCount;
+  private final BlockedBatches blockedBatches;
 
-  InputWaits(LeaderTerm term, TaskTable tasks, InputSubscriber subscriber) {
+  InputWaits(
+      LeaderTerm term, TaskTable tasks, InputSubscriber subscriber, BlockedBatches blockedBatches) {
     this.evidence = term.evidence();
     this.timers = new TaskTimers(term.loop());
     this.tasks = tasks;
     this.subscriber = subscriber;
+    this.blockedBatches = blockedBatches;
   }
 
   static boolean mayWait(Task task) {
@@ -86,6 +80,7 @@ final class InputWaits {
 
   /** A key of the task's closure has changed, so it may no longer read the input that it awaits. */
   void recordChange(Task task) {
+    blockedBatches.recordChange(task);
     if (task.isWaitCertain) {
       task.isWaitCertain = false;
       startHintTimeout(task);
@@ -116,23 +111,7 @@ final class InputWaits {
 
   void tick(long now) {
     timers.runDueActions(now, Integer.MAX_VALUE);
-    recheckBatchTasks();
-  }
-
-  /** A wait hears only of its first missing input, but a later one may have become undefined. */
-  private void recheckBatchTasks() {
-    if (uncheckedTaskCount == 0 && checkedChangeCount != subscriber.getUndefinedChangeCount()) {
-      checkedChangeCount = subscriber.getUndefinedChangeCount();
-      uncheckedTaskCount = blockedBatchTasks.size();
-    }
-    uncheckedTaskCount = Math.min(uncheckedTaskCount, blockedBatchTasks.size());
-    for (int budget = RECHECKED_INPUTS_PER_TICK;
-        budget > 0 && uncheckedTaskCount > 0 && !blockedBatchTasks.isEmpty();
-        uncheckedTaskCount--) {
-      Task task = blockedBatchTasks.removeFirst();
-      budget -= Objects.requireNonNull(task.inputWait).getInputs().size();
-      advanceWait(task);
-    }
+    blockedBatches.tick(this::advanceWait, this::skipMissingInputs);
   }
 
   /** Copies the status of the first input that the WAITING task lacks, or queues the task. */
@@ -148,8 +127,8 @@ final class InputWaits {
       }
       boolean isBlocked = isRequired && blocker != null && blocker.isBlocked();
       tasks.setUndefinedFact(task, attempt, isBlocked ? findUndefinedFact(task, wait) : 0);
-      if (isBlocked && attempt.requiredInputs.size() > 1) {
-        blockedBatchTasks.add(task);
+      if (isBlocked && attempt.isBatchRead) {
+        blockedBatches.addTask(task);
       }
       tasks.setFailure(
           task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
@@ -186,7 +165,9 @@ final class InputWaits {
   private long findUndefinedFact(Task task, InputWait wait) {
     for (RequestedInput input : wait.getInputs()) {
       long hash = input.getUndefinedFactHash();
-      if (hash == 0 || !task.requiresInput(input.getRef().getHash())) {
+      long inputHash = input.getRef().getHash();
+      if (hash == 0
+          || !(task.requiresInput(inputHash) || blockedBatches.hasInput(task, inputHash))) {
         continue;
       }
       if (!awaitsRedefinition(input, hash)) {
@@ -219,7 +200,7 @@ final class InputWaits {
 
   /** Call when a task stops WAITING. */
   void onWaitEnd(Task task) {
-    blockedBatchTasks.remove(task);
+    blockedBatches.removeTask(task);
   }
 
   static boolean isNeeded(Task task, RequestedInput input) {

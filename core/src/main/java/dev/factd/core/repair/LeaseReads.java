@@ -222,17 +222,15 @@ final class LeaseReads {
     lease.takePendingRead();
     Task task = lease.task;
     Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
-    List<InputRef> hints = read.getInputRefs();
-    request.getKeysList().forEach(key -> hints.add(InputRef.of(key)));
-    // Inputs that were attached and not yet read are probably read later.
-    hints.addAll(lease.computation.getInputRefs());
     LongSet seen = new LongOpenHashSet();
-    tasks.setHints(
-        task,
-        hints.stream()
-            .filter(hint -> seen.add(hint.getHash()))
-            .limit(Limits.MAX_DIRECT_INPUT_COUNT)
-            .toList());
+    List<InputRef> hints = new ArrayList<>();
+    addHints(read.getInputRefs(), seen, hints);
+    int batchStart = hints.size();
+    addHints(Lists.transform(request.getKeysList(), InputRef::of), seen, hints);
+    int batchEnd = hints.size();
+    // Inputs that were attached and not yet read are probably read later.
+    addHints(lease.computation.getInputRefs(), seen, hints);
+    tasks.setHints(task, List.copyOf(hints));
     MemoryAdmission.Refusal refusal =
         lease.isSuperseded ? null : runAdmission.admitRun(task, read, missing.size());
     if (!lease.isSuperseded && refusal == null) {
@@ -240,6 +238,9 @@ final class LeaseReads {
           tasks.recordAttempt(
               task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
       attempt.isBatchRead = request.getKeysCount() > 1;
+      if (attempt.isBatchRead) {
+        task.batchHints = Objects.requireNonNull(task.hints).subList(batchStart, batchEnd);
+      }
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
     }
@@ -250,6 +251,14 @@ final class LeaseReads {
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
       leases.failForMemory(lease, read, "the inputs of a run that waits for an input fact");
+    }
+  }
+
+  private static void addHints(List<InputRef> inputs, LongSet seenHashes, List<InputRef> hints) {
+    for (InputRef input : inputs) {
+      if (hints.size() < Limits.MAX_DIRECT_INPUT_COUNT && seenHashes.add(input.getHash())) {
+        hints.add(input);
+      }
     }
   }
 

@@ -145,8 +145,11 @@ final class LeaseTable {
       inputs.set(index, inputs.get(index).withoutLargeValue());
       addHeapBytes(lease, inputs.get(index).getHeapBytes());
     }
-    long resultBytes = Math.max(task.function.getResultBytes(), record.getBytes().length);
-    addHeapBytes(lease, RESULT_COPY_COUNT * resultBytes);
+    // The task keeps the record's annotations, but its result has none.
+    int annotationBytes = record.getAnnotations().getSerializedSize();
+    long resultBytes =
+        Math.max(task.function.getResultBytes(), record.getBytes().length - annotationBytes);
+    addHeapBytes(lease, RESULT_COPY_COUNT * resultBytes + annotationBytes);
     lease.slots = workers.addLease(offer, message, lease.attachedBytes, now);
     leases.put(lease.counter, lease);
     task.leaseCounter = lease.counter;

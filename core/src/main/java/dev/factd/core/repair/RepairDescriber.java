@@ -44,7 +44,7 @@ final class RepairDescriber {
       state = RepairState.REPAIR_STATE_BACKOFF;
     } else if (task.function.getWorkerCount() == 0) {
       state = RepairState.REPAIR_STATE_NO_WORKER;
-      waitsFor.add(task.function.getName() + " version " + task.function.getVersion());
+      waitsFor.add(describeFunction(task.function));
     }
     if (task.isTooSlow() && task.isActive && blockingSubscription.isEmpty()) {
       state = RepairState.REPAIR_STATE_TOO_SLOW;
@@ -54,6 +54,18 @@ final class RepairDescriber {
         task.getFailure() != null
             || (task.inputWait != null && task.inputWait.getBlocker().isBlocked());
     return new RepairView.Repair(state, waitsFor, attemptCount, task.getFailure(), isSettled);
+  }
+
+  /** Describes a stale fact of {@code function} that has no task. */
+  static RepairView.Repair describeSkippedFact(FunctionState function) {
+    return function.getWorkerCount() == 0
+        ? new RepairView.Repair(
+            RepairState.REPAIR_STATE_NO_WORKER, List.of(describeFunction(function)), 0, null, false)
+        : new RepairView.Repair(RepairState.REPAIR_STATE_QUEUED, List.of(), 0, null, false);
+  }
+
+  private static String describeFunction(FunctionState function) {
+    return function.getName() + " version " + function.getVersion();
   }
 
   static void addFunctions(

@@ -45,6 +45,15 @@ final class RunAdmission {
           task.attempt.closure.getEntryCount() + task.attempt.closure.getSegmentCount();
       addedInputCount -= task.attempt.requiredInputs.size();
     }
+    return admitGrowth(addedKeyCount, addedInputCount);
+  }
+
+  /** Returns whether a task may keep {@code addedKeyCount} further keys. */
+  boolean admitKeys(int addedKeyCount) {
+    return admitGrowth(addedKeyCount, 0) == null;
+  }
+
+  private MemoryAdmission.@Nullable Refusal admitGrowth(int addedKeyCount, int addedInputCount) {
     if (addedKeyCount + addedInputCount <= MAX_UNCOUNTED_KEY_COUNT) {
       return null;
     }

@@ -22,14 +22,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Remembers what the runs of each fact without a value have read, for waits and listings. Unlike an
  * {@link Attempt}, an entry outlasts a change of those keys. It ends with the fact's task.
  */
 final class RunHistory {
+  static final int MAX_LOGGED_KEY_COUNT = 1 << 16;
+
   private static final int MAX_INHERITED_KEY_COUNT = 256;
-  private static final int MAX_LOGGED_KEY_COUNT = 64;
   private static final int MAX_LATER_CLOSURE_SIZE = 2 * Limits.MAX_DIRECT_INPUT_COUNT;
 
   private final LeaderTerm term;
@@ -38,6 +40,8 @@ final class RunHistory {
   // All readers of one failed input share its list.
   private final Interner<List<Long>> keyLists = Interners.newWeakInterner();
   private final ClosureBuilder builder = new ClosureBuilder();
+  // 0 until the first eviction. A term's number would not be unique after a split or a recovery.
+  private long leaderId;
 
   RunHistory(LeaderTerm term, MemoryAdmission admission) {
     this.term = term;
@@ -62,8 +66,19 @@ final class RunHistory {
   /** Call for the task of a definition that this leader did not write. */
   void addInheritedFact(FactRecord record) {
     if (!record.hasValue()) {
-      readsByHash.put(record.getHash(), RunReads.readFromRecord(record));
+      readsByHash.put(record.getHash(), readFromRecord(record));
     }
+  }
+
+  /** Returns what is known of a fact without a value that has had no task until now. */
+  RunReads readFromRecord(FactRecord record) {
+    FactAnnotations annotations = record.getAnnotations();
+    if (!annotations.hasRunKeys()) {
+      return record.hasStaleMark() ? RunReads.LOST : RunReads.UNLOGGED;
+    }
+    return leaderId != 0 && annotations.getEvictingLeaderId() == leaderId
+        ? RunReads.NONE
+        : RunReads.UNLOGGED;
   }
 
   void removeFact(long hash) {
@@ -131,10 +146,12 @@ final class RunHistory {
     readsByHash.put(
         task.hash,
         new RunReads(
-            attempt.closure,
+            Objects.requireNonNullElse(attempt.batchKeys, attempt.closure),
             attempt.requiredInputs,
             keyLists.intern(inheritedKeyHashes),
-            isTruncated || attempt.isBatchRead || attempt.areInputsOmitted,
+            isTruncated
+                || (attempt.isBatchRead && attempt.batchKeys == null)
+                || attempt.areInputsOmitted,
             Closure.EMPTY,
             Dependence.INDEPENDENT));
   }
@@ -148,13 +165,41 @@ final class RunHistory {
     if (record == null || record.hasValue() || !(hasFailedOrLacksInput || record.hasStaleMark())) {
       return;
     }
+    logKeys(task, record, record.getAnnotations().getEvictingLeaderId());
+  }
+
+  /** Logs the keys of all runs, since only the record will have them once the task has ended. */
+  void logEvictedRuns(Task task) {
+    FactRecord record = term.log().getLatest(task.hash);
+    RunReads reads = readsByHash.get(task.hash);
+    boolean hasRun =
+        reads.settledClosure().getEntryCount() > 0
+            || reads.laterClosure().getEntryCount() > 0
+            || reads.unlistedDependence() == Dependence.UNKNOWN;
+    if (record != null && !record.hasValue() && (hasRun || record.hasStaleMark())) {
+      leaderId = leaderId != 0 ? leaderId : term.random().nextLong() | 1;
+      logKeys(task, record, reads.unlistedDependence() == Dependence.INDEPENDENT ? leaderId : 0);
+    }
+  }
+
+  private void logKeys(Task task, FactRecord record, long evictingLeaderId) {
     RunReads reads = readsByHash.get(task.hash);
     FactAnnotations logged = record.getAnnotations();
-    FactAnnotations.Builder next = logged.toBuilder().clearRunKeys();
+    FactAnnotations.Builder next =
+        logged.toBuilder().clearRunKeys().setEvictingLeaderId(evictingLeaderId);
+    // A commit would store the listed keys too, but it shares those of segments with other facts.
+    int listedCount =
+        reads.settledClosure().getEntryCount()
+            + reads.laterClosure().getEntryCount()
+            + reads.requiredInputs().size()
+            + reads.getLoggedKeyHashes(record).size();
+    int maxCount = Math.min(MAX_LOGGED_KEY_COUNT, listedCount + MAX_INHERITED_KEY_COUNT);
     LongSet keyHashes = new LongOpenHashSet();
     if (!reads.isTruncated()
-        && addSettledRun(reads, keyHashes)
-        && keyHashes.size() <= MAX_LOGGED_KEY_COUNT
+        && reads.unlistedDependence() != Dependence.UNKNOWN
+        && addSettledRun(record, reads, maxCount, keyHashes)
+        && addClosure(reads.laterClosure(), maxCount, keyHashes)
+        && keyHashes.size() <= maxCount
         && tryReserveKeys(keyHashes.size() - logged.getRunKeys().getHashesCount())) {
       next.getRunKeysBuilder().addAllHashes(keyHashes.longStream().sorted().boxed().toList());
     }
@@ -183,11 +228,12 @@ final class RunHistory {
   void describeReads(FactRecord record, InputUpdate.Builder update) {
     RunReads reads = readsByHash.get(record.getHash());
     LongSet keyHashes = new LongOpenHashSet();
-    boolean hasAllSegments = addSettledRun(reads, keyHashes);
+    boolean hasAllSegments = addSettledRun(record, reads, MAX_INHERITED_KEY_COUNT, keyHashes);
     if (update.getStatus() == InputStatus.INPUT_STATUS_BLOCKED) {
-      hasAllSegments &= addClosure(reads.laterClosure(), keyHashes);
+      hasAllSegments &= addClosure(reads.laterClosure(), MAX_INHERITED_KEY_COUNT, keyHashes);
       hasAllSegments &=
-          !record.isCommitted() || addClosure(builder.expandClosure(record), keyHashes);
+          !record.isCommitted()
+              || addClosure(builder.expandClosure(record), MAX_INHERITED_KEY_COUNT, keyHashes);
     }
     // In a cycle, the lists reach a fixed point only because their order is canonical.
     keyHashes
@@ -203,28 +249,31 @@ final class RunHistory {
   }
 
   /** See {@link #addClosure}. */
-  private boolean addSettledRun(RunReads reads, LongSet keyHashes) {
+  private boolean addSettledRun(
+      FactRecord record, RunReads reads, int maxCount, LongSet keyHashes) {
+    keyHashes.addAll(reads.getLoggedKeyHashes(record));
     keyHashes.addAll(reads.inheritedKeyHashes());
     keyHashes.addAll(reads.requiredInputs());
-    return addClosure(reads.settledClosure(), keyHashes);
+    return addClosure(reads.settledClosure(), maxCount, keyHashes);
   }
 
   /**
-   * Stops above the limit. Returns false if the shard has dropped one of the closure's segments.
+   * Stops above {@code maxCount} keys. Returns false if the shard has dropped one of the closure's
+   * segments.
    */
-  private boolean addClosure(Closure closure, LongSet keyHashes) {
-    addEntries(closure, keyHashes);
+  private boolean addClosure(Closure closure, int maxCount, LongSet keyHashes) {
+    addEntries(closure, maxCount, keyHashes);
     LongSet visitedIds = new LongOpenHashSet();
     return term.store()
         .getSegments()
         .visitSegments(
             closure,
-            id -> keyHashes.size() <= MAX_INHERITED_KEY_COUNT && visitedIds.add(id),
-            (_, encoding) -> addEntries(new Closure(encoding, 0), keyHashes));
+            id -> keyHashes.size() <= maxCount && visitedIds.add(id),
+            (_, encoding) -> addEntries(new Closure(encoding, 0), maxCount, keyHashes));
   }
 
-  private static void addEntries(Closure closure, LongSet keyHashes) {
-    int count = Math.min(closure.getEntryCount(), MAX_INHERITED_KEY_COUNT + 1);
+  private static void addEntries(Closure closure, int maxCount, LongSet keyHashes) {
+    int count = Math.min(closure.getEntryCount(), maxCount + 1);
     for (int index = 0; index < count; index++) {
       keyHashes.add(closure.getHash(index));
     }

@@ -92,17 +92,29 @@ final class Scheduler {
       } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
         requestConfirmation();
         break;
-      } else if (task.cause.canFinish(task.function.getMeanComputeNanos(), now)
-          && leases.hasRoom(task.function, maxLeaseBytes)) {
+      } else if (!task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
+        queue.getPolicy().pauseFlow();
+      } else if (leases.hasRoom(task.function, maxLeaseBytes)) {
         starter.startTask(task, offer, now);
       } else {
-        queue.getPolicy().pauseFlow();
+        pauseFunction(task);
       }
     }
     hasBacklog = queue.restoreGroups() || count == STEP_SIZE;
     workers.sendLeases(now);
     if (count == STEP_SIZE) {
       requestStep();
+    }
+  }
+
+  /** Pauses the selected task's flow, or first moves the task out of one that functions share. */
+  private void pauseFunction(Task task) {
+    task.needsOwnFlow = true;
+    if (queue.getPolicy().getSelectedFlowId() == task.getFlowId()) {
+      queue.getPolicy().pauseFlow();
+    } else {
+      queue.recordStart(0);
+      queue.addTask(task);
     }
   }
 

@@ -47,6 +47,7 @@ public final class ShardRepairs {
   private final TaskLimiter taskLimiter;
   private final InputSubscriber subscriber;
   private final InputPublisher publisher;
+  private final BlockedBatches blockedBatches;
   private final InputWaits waits;
   private final CycleDetector cycles;
   private final StarvedTasks starvedTasks;
@@ -78,12 +79,19 @@ public final class ShardRepairs {
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
-    taskLimiter =
-        new TaskLimiter(term, tasks, workers, finder, host.getMemoryAdmission().getBudgets());
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver);
     publisher = new InputPublisher(term, host, tasks);
-    waits = new InputWaits(term, tasks, subscriber);
+    taskLimiter =
+        new TaskLimiter(
+            term,
+            tasks,
+            workers,
+            finder,
+            host.getMemoryAdmission().getBudgets(),
+            publisher::hasSubscribers);
+    blockedBatches = new BlockedBatches(term, subscriber, resolver, index, runAdmission);
+    waits = new InputWaits(term, tasks, subscriber, blockedBatches);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);
@@ -102,6 +110,7 @@ public final class ShardRepairs {
     void onWorkersChange(FunctionState function) {
       if (function.getWorkerCount() > 0) {
         tasks.onWorkerAvailable(function);
+        taskLimiter.onWorkerAvailable(function.getName());
       }
       scheduler.requestStep();
     }
@@ -191,7 +200,11 @@ public final class ShardRepairs {
 
     @Override
     public void indexAttempt(long factHash) {
-      tasks.indexAttempt(factHash);
+      Task task = tasks.get(factHash);
+      if (task != null) {
+        tasks.indexAttempt(task);
+        blockedBatches.indexTask(task);
+      }
     }
   }
 
@@ -215,7 +228,7 @@ public final class ShardRepairs {
 
   public void tick(long now) {
     finder.tick();
-    taskLimiter.tick();
+    taskLimiter.tick(now);
     tasks.tick(now);
     if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
       workers.tick(now);
@@ -392,11 +405,15 @@ public final class ShardRepairs {
     return !tasks.getAll().isEmpty();
   }
 
+  private boolean mayLackTasks() {
+    return finder.isScanning() || finder.hasSkippedFacts();
+  }
+
   /** See {@link RepairView#getRunReads}. */
   public RunReads getRunReads(FactRecord record) {
     Task task = tasks.get(record.getHash());
     if (task == null) {
-      return finder.isScanning() ? RunReads.readFromRecord(record) : RunReads.NONE;
+      return mayLackTasks() ? runs.readFromRecord(record) : RunReads.NONE;
     }
     return task.state == Task.State.LEASED
         ? runs.getReads(leases.getLease(task))
@@ -421,7 +438,13 @@ public final class ShardRepairs {
   /** {@code blockingSubscription} is empty unless the outbox is full. */
   public RepairView.@Nullable Repair findRepair(long factHash, String blockingSubscription) {
     Task task = tasks.get(factHash);
-    return task == null ? null : RepairDescriber.describeTask(task, leases, blockingSubscription);
+    if (task != null) {
+      return RepairDescriber.describeTask(task, leases, blockingSubscription);
+    }
+    FactRecord record = finder.hasSkippedFacts() ? term.log().getLatest(factHash) : null;
+    return record == null || term.store().isCurrent(record)
+        ? null
+        : RepairDescriber.describeSkippedFact(workers.getFunction(record.getFunction()));
   }
 
   public void fillStatus(LeaderStatus.Builder status) {
@@ -429,7 +452,7 @@ public final class ShardRepairs {
         .setStaleCount(
             tasks.getAll().size() + term.log().countPending(hash -> tasks.get(hash) == null))
         // No leader counts the facts that a split has frozen.
-        .setIsScanning(finder.isScanning() || term.store().getSplitState().isHandingOff())
+        .setIsScanning(mayLackTasks() || term.store().getSplitState().isHandingOff())
         .setScannedRevision(finder.getProcessedRevision())
         .setLeaseCount(leases.getCount())
         .setCutoffCount(starter.getCutoffCount())

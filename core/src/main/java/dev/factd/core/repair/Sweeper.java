@@ -66,7 +66,14 @@ final class Sweeper {
       lease.isSuperseded |= isAffected(closureBuilder.takeClosure(), tombstones);
     }
     LongArrayList hashes = tasks.copyHashes();
-    checkSegments(0, () -> markFacts(hashes, tombstones, revision));
+    Runnable logSweep =
+        () -> {
+          term.log().openEntry().recordSweep(revision);
+          term.log().afterApplied(() -> isRunning = false, () -> {});
+        };
+    Runnable onTasksMarked =
+        finder.hasSkippedFacts() ? () -> markTable(0, tombstones, logSweep) : logSweep;
+    checkSegments(0, () -> markFacts(hashes, tombstones, onTasksMarked));
   }
 
   /**
@@ -96,7 +103,25 @@ final class Sweeper {
             : intervalMillis);
   }
 
-  private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, long revision) {
+  /** Marks the stale facts from {@code cursor} on, including those without a task. */
+  private void markTable(long cursor, TombstoneFinder tombstones, Runnable onDone) {
+    LongArrayList page = new LongArrayList();
+    long nextCursor = term.store().getTable().collectPage(cursor, STEP_SIZE, page);
+    LongArrayList staleHashes = new LongArrayList();
+    for (FactRecord record : term.log().getAllLatest(page)) {
+      if (!term.store().isCurrent(record)) {
+        staleHashes.add(record.getHash());
+      }
+    }
+    markFacts(
+        staleHashes,
+        tombstones,
+        nextCursor == 0
+            ? onDone
+            : () -> queueStep(() -> markTable(nextCursor, tombstones, onDone)));
+  }
+
+  private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, Runnable onDone) {
     for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
       Task task = tasks.get(hash);
@@ -109,13 +134,14 @@ final class Sweeper {
       }
     }
     if (hashes.isEmpty()) {
-      term.log().openEntry().recordSweep(revision);
-      term.log().afterApplied(() -> isRunning = false, () -> {});
+      onDone.run();
     } else {
-      term.log()
-          .afterApplied(
-              () -> term.loop().execute(() -> markFacts(hashes, tombstones, revision)), () -> {});
+      queueStep(() -> markFacts(hashes, tombstones, onDone));
     }
+  }
+
+  private void queueStep(Runnable step) {
+    term.log().afterApplied(() -> term.loop().execute(step), () -> {});
   }
 
   /** Returns whether it wrote the record. The first tombstone is kept for explanations. */

@@ -54,6 +54,9 @@ final class Task implements Repair {
   boolean isAwaited;
   boolean isExpedited;
 
+  /** The function was at its lease budget when the task had its turn. Scheduler writes it. */
+  boolean needsOwnFlow;
+
   /** Whether the task is making progress, or waits for one that is. */
   boolean isActive;
 
@@ -64,6 +67,9 @@ final class Task implements Repair {
 
   /** Replaces the stored inputs as the prediction of the next run's reads. HintCache writes it. */
   @Nullable List<InputRef> hints;
+
+  /** The part of {@link #hints} that the last run asked for at once, until they are evicted. */
+  @Nullable List<InputRef> batchHints;
 
   /** Set while WAITING. */
   @Nullable InputWait inputWait;
@@ -188,7 +194,7 @@ final class Task implements Repair {
   @Override
   public long getFlowId() {
     boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
-    return isSlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
+    return isSlow || needsOwnFlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
   }
 
   @Override

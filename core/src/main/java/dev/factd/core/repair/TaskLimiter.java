@@ -10,120 +10,217 @@ import dev.factd.core.repair.worker.WorkerPool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the tasks that changes and lookups create within the heap. Past the limit a stale fact gets
- * no task, and passes over the shard's table find it when repairs have made room. The finder counts
- * as scanning meanwhile, so that no sweep, wait or listing relies on every stale fact having a
- * task.
+ * Keeps the tasks that changes and lookups create within the heap. At the limit, a new task evicts
+ * one that is FAILED or blocked. If there is none, the stale fact gets no task. Passes over the
+ * shard's table find the facts of both kinds again. See
+ * journal/bug-blocked-facts-fill-task-limit.md.
  */
 final class TaskLimiter {
   private static final int PAGE_SIZE = 256;
-  // Sixteenths of the limit. Each kind of task stops where the next one still has room, so new
-  // changes cannot stop a pass for ever, and one function's tasks cannot stop another's.
+  // Sixteenths of the node's limit. Each kind of task stops where the next one still has room, so
+  // new changes cannot stop a pass for ever, and one function's tasks cannot stop another's. Below
+  // a sixteenth of its share a shard has room at any level, which adds up to one more sixteenth.
+  private static final int LEVEL_DIVISOR = 16;
+  private static final int IDLE_LEVEL = 8;
   private static final int CHANGE_LEVEL = 14;
   private static final int PASS_LEVEL = 16;
-  private static final int LOOKUP_LEVEL = 17;
+  private static final int LOOKUP_LEVEL = 18;
   private static final int SMALL_FUNCTION_LEVEL = 20;
+  private static final int MAX_EVICTION_CANDIDATE_COUNT = 16;
+
+  /** Evicted facts are retried at this interval, which is also the longest backoff. */
+  private static final long EVICTED_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final WorkerPool workers;
   private final StaleFinder finder;
   private final HeapBudgets budgets;
+  // Whether another task waits for the fact, and so needs its task.
+  private final LongPredicate hasSubscribers;
   private final CoalescedTask step;
   // The functions of the facts that were skipped since the present pass, or the last one, began.
   private Set<String> skippedFunctions = new LinkedHashSet<>();
+  // Likewise for evicted tasks. They start no pass at once, since that would evict others.
+  private final Set<String> evictedFunctions = new LinkedHashSet<>();
   // The functions whose facts the present pass looks for. Empty between passes.
   private Set<String> passFunctions = Set.of();
-  private long maxTaskCount;
+  // The facts before the cursor that the present pass has yet to check.
+  private final LongArrayList page = new LongArrayList();
   private long cursor;
+  private long retryNanos;
+  // This leader's part of the node's task count.
+  private int reportedTaskCount;
 
   TaskLimiter(
       LeaderTerm term,
       TaskTable tasks,
       WorkerPool workers,
       StaleFinder finder,
-      HeapBudgets budgets) {
+      HeapBudgets budgets,
+      LongPredicate hasSubscribers) {
     this.term = term;
     this.tasks = tasks;
     this.workers = workers;
     this.finder = finder;
     this.budgets = budgets;
+    this.hasSubscribers = hasSubscribers;
     this.step = new CoalescedTask(term.loop(), this::scanPage);
-    this.maxTaskCount = budgets.getMaxTaskCount(term.shard());
   }
 
   /** Gives the fact a task if it is stale, now or in a later pass. */
   void checkFact(FactRecord record, long suspectHash) {
-    ensureTask(record, suspectHash, CHANGE_LEVEL);
+    if (!tryEnsureTask(record, suspectHash, CHANGE_LEVEL)) {
+      skipFact(record);
+    }
   }
 
   /** Like {@link #checkFact}, for a fact that was read. Returns its task, if it has one now. */
   @Nullable Task checkReadFact(FactRecord record) {
-    return ensureTask(record, StaleFinder.UNKNOWN_KEY, LOOKUP_LEVEL);
+    if (!tryEnsureTask(record, StaleFinder.UNKNOWN_KEY, LOOKUP_LEVEL)) {
+      skipFact(record);
+    }
+    return tasks.get(record.getHash());
   }
 
-  private @Nullable Task ensureTask(FactRecord record, long suspectHash, int level) {
-    if (isBelow(level) || tasks.get(record.getHash()) != null || hasReserve(record.getFunction())) {
-      return tasks.ensureTask(record, suspectHash);
+  /** Returns false if the fact is stale, and has no task for lack of room. */
+  private boolean tryEnsureTask(FactRecord record, long suspectHash, int level) {
+    if (!isBelow(level) && tasks.get(record.getHash()) == null && !hasMinimumShare()) {
+      if (term.store().isCurrent(record, suspectHash)) {
+        return true;
+      }
+      if (!hasReserve(record.getFunction()) && (isBelow(PASS_LEVEL) || !tryMakeRoom())) {
+        return false;
+      }
     }
-    if (!skippedFunctions.contains(record.getFunction())
-        && !term.store().isCurrent(record, suspectHash)) {
-      skippedFunctions.add(record.getFunction());
-      finder.setHasSkippedFacts(true);
-    }
-    return null;
+    tasks.ensureTask(record, suspectHash);
+    return true;
+  }
+
+  private void skipFact(FactRecord record) {
+    skippedFunctions.add(record.getFunction());
+    finder.setHasSkippedFacts(true);
   }
 
   private boolean isBelow(int level) {
-    return tasks.getAll().size() < maxTaskCount / 16 * level;
+    return reportTaskCount(tasks.getAll().size())
+        < budgets.getMaxTaskCount() / LEVEL_DIVISOR * level;
+  }
+
+  /** Returns the node's task count, in which this leader now has {@code taskCount}. */
+  private long reportTaskCount(int taskCount) {
+    int delta = taskCount - reportedTaskCount;
+    reportedTaskCount = taskCount;
+    return budgets.addTaskCount(delta);
+  }
+
+  private boolean hasMinimumShare() {
+    return tasks.getAll().size() <= getReserveSize();
   }
 
   private boolean hasReserve(String function) {
-    return isBelow(SMALL_FUNCTION_LEVEL)
-        && workers.getFunction(function).getStaleCount() < maxTaskCount / 16;
+    return isBelow(SMALL_FUNCTION_LEVEL) && workers.getStaleCount(function) < getReserveSize();
   }
 
-  void tick() {
-    budgets.setTaskCount(term.shard(), tasks.getAll().size());
-    maxTaskCount = budgets.getMaxTaskCount(term.shard());
-    queueStep();
+  private long getReserveSize() {
+    return budgets.getTaskShare() / LEVEL_DIVISOR;
   }
 
-  void stop() {
-    budgets.setTaskCount(term.shard(), 0);
+  /**
+   * Evicts a task. If blocked tasks elsewhere wait for all candidates, a few active tasks have room
+   * anyway, since those readers bound their number. Nothing bounds that of cycles and crashing
+   * facts.
+   */
+  private boolean tryMakeRoom() {
+    boolean areCandidatesBounded = true;
+    for (int count = 0; count < MAX_EVICTION_CANDIDATE_COUNT; count++) {
+      Task task = tasks.selectInactiveTask();
+      if (task == null) {
+        break;
+      }
+      if (isEvictable(task)) {
+        evictTask(task);
+        return true;
+      }
+      areCandidatesBounded &=
+          !task.isCrashSuspect() && (task.attempt == null || task.attempt.cycleFailure == null);
+    }
+    return tasks.getActiveCount() <= getReserveSize()
+        && (areCandidatesBounded || tasks.getAll().size() < budgets.getTaskShare());
   }
 
-  private void queueStep() {
-    if (Iterables.any(
-        Iterables.concat(passFunctions, skippedFunctions),
-        function -> isBelow(PASS_LEVEL) || hasReserve(function))) {
+  private void evictTask(Task task) {
+    if (evictedFunctions.isEmpty()) {
+      retryNanos = term.loop().getNanoTime() + EVICTED_RETRY_NANOS;
+    }
+    evictedFunctions.add(task.function.getName());
+    finder.setHasSkippedFacts(true);
+    tasks.evictTask(task);
+  }
+
+  /**
+   * A task stays if it paces a fact that may crash its workers, if it is the last one that shows
+   * its function in the status, or if no pass would find its definition, which is pending.
+   */
+  private boolean isEvictable(Task task) {
+    return !task.isAwaited
+        && !hasSubscribers.test(task.hash)
+        && !task.isCrashSuspect()
+        && task.function.getStaleCount() > 1
+        && term.store().getTable().contains(task.hash);
+  }
+
+  void onWorkerAvailable(String function) {
+    if (evictedFunctions.contains(function)) {
+      skippedFunctions.add(function);
+    }
+  }
+
+  void tick(long now) {
+    if (isBelow(IDLE_LEVEL) || now - retryNanos >= 0) {
+      skippedFunctions.addAll(evictedFunctions);
+    }
+    if (!passFunctions.isEmpty() || !skippedFunctions.isEmpty()) {
       step.queueRun();
     }
   }
 
+  void stop() {
+    reportTaskCount(0);
+  }
+
   private void scanPage() {
-    if (cursor == 0) {
-      passFunctions = skippedFunctions;
-      skippedFunctions = new LinkedHashSet<>();
+    if (page.isEmpty()) {
+      if (cursor == 0) {
+        passFunctions = skippedFunctions;
+        skippedFunctions = new LinkedHashSet<>();
+        evictedFunctions.clear();
+      }
+      cursor = term.store().getTable().collectPage(cursor, PAGE_SIZE, page);
+      term.store().getTable().prefetchAll(page);
     }
-    // A pass pauses when it has filled its level, so this page exceeds that by at most its size.
-    boolean hasRoom = isBelow(PASS_LEVEL);
-    LongArrayList page = new LongArrayList();
-    cursor = term.store().getTable().collectPage(cursor, PAGE_SIZE, page);
-    for (FactRecord record : term.log().getAllLatest(page)) {
-      if (hasRoom) {
-        tasks.ensureTask(record, StaleFinder.UNKNOWN_KEY);
-      } else {
-        ensureTask(record, StaleFinder.UNKNOWN_KEY, PASS_LEVEL);
+    // The pass pauses at a fact without room, unless that would delay a function that has some.
+    boolean maySkip =
+        Iterables.any(Iterables.concat(passFunctions, skippedFunctions), this::hasReserve);
+    for (; !page.isEmpty(); page.popLong()) {
+      FactRecord record = term.log().getLatest(page.topLong());
+      if (record != null && !tryEnsureTask(record, StaleFinder.UNKNOWN_KEY, PASS_LEVEL)) {
+        if (!maySkip) {
+          return;
+        }
+        skipFact(record);
       }
     }
-    if (cursor == 0) {
+    if (cursor != 0) {
+      step.queueRun();
+    } else {
       passFunctions = Set.of();
+      finder.setHasSkippedFacts(!skippedFunctions.isEmpty() || !evictedFunctions.isEmpty());
     }
-    finder.setHasSkippedFacts(cursor != 0 || !skippedFunctions.isEmpty());
-    queueStep();
   }
 }

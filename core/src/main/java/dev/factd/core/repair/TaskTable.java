@@ -80,6 +80,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private final Long2IntOpenHashMap waiterCounts = new Long2IntOpenHashMap();
   private final SetMultimap<FunctionState, Task> tasksWithoutWorker =
       Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
+  private final ReferenceLinkedOpenHashSet<Task> inactiveTasks = new ReferenceLinkedOpenHashSet<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
 
   TaskTable(
@@ -172,6 +173,27 @@ final class TaskTable implements InputPublisher.Repairs {
     tasks.remove(task.hash);
     runs.removeFact(task.hash);
     hintCache.removeHints(task);
+    inactiveTasks.remove(task);
+  }
+
+  int getActiveCount() {
+    return tasks.size() - inactiveTasks.size();
+  }
+
+  /** Returns the tasks that are FAILED or blocked in turn, or null if there is none. */
+  @Nullable Task selectInactiveTask() {
+    if (inactiveTasks.isEmpty()) {
+      return null;
+    }
+    Task task = inactiveTasks.first();
+    inactiveTasks.addAndMoveToLast(task);
+    return task;
+  }
+
+  /** Ends an inactive task whose fact stays stale. */
+  void evictTask(Task task) {
+    runs.logEvictedRuns(task);
+    remove(task);
   }
 
   void setHints(Task task, List<InputRef> hints) {
@@ -202,6 +224,11 @@ final class TaskTable implements InputPublisher.Repairs {
     if (task.isActive != isActive) {
       task.isActive = isActive;
       causes.addActiveCount(task.cause, isActive ? 1 : -1);
+      if (isActive) {
+        inactiveTasks.remove(task);
+      } else if (task.state != Task.State.DONE) {
+        inactiveTasks.add(task);
+      }
       // No hold helps a task that has failed, or lacks a worker or an input.
       if (!isActive && task.history != null && task.history.missCount > 0) {
         listener.onMissesCleared(task);
@@ -327,6 +354,7 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.requiredInputs = requiredInputs;
     attempt.undefinedFactHash = 0;
     attempt.isBatchRead = false;
+    attempt.batchKeys = null;
     attempt.areInputsOmitted = false;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
@@ -351,11 +379,10 @@ final class TaskTable implements InputPublisher.Repairs {
     }
   }
 
-  /** Adds the fact's attempt, if it has one, to an index that has been cleared. */
-  void indexAttempt(long hash) {
-    Task task = tasks.get(hash);
-    if (task != null && task.attempt != null) {
-      index.indexFact(hash, null, task.attempt.closure);
+  /** Adds the task's attempt, if it has one, to an index that has been cleared. */
+  void indexAttempt(Task task) {
+    if (task.attempt != null) {
+      index.indexFact(task.hash, null, task.attempt.closure);
     }
   }
 

@@ -61,6 +61,11 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public boolean hasSkippedFacts() {
+    return leader.repairs.getFinder().hasSkippedFacts();
+  }
+
+  @Override
   public LookupResult.Builder describeFact(@Nullable FactRecord record) {
     return leader.lookups.describeFact(record);
   }

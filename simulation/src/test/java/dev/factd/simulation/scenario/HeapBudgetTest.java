@@ -3,7 +3,6 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -22,13 +21,11 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
@@ -48,8 +45,8 @@ class HeapBudgetTest {
 
       assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
       assertThat(getLeaderStatus(context).getIsScanning()).isTrue();
-      assertThat(context.getStatus(0).getTombstoneCount()).isOne();
-      assertThat(context.lookupFact(0, keys.getLast()).getStatus()).isEqualTo(FACT_STATUS_STALE);
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_STALE);
 
       context.startWorker();
       context.runFor(5_000);
@@ -103,9 +100,6 @@ class HeapBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Tasks that cannot finish keep their share of the limit",
-      withExceptions = OpenBugException.class)
   void factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit() {
     try (TestCluster context = new TestCluster(1)) {
       Program failing =
@@ -121,15 +115,11 @@ class HeapBudgetTest {
       context.putEvidence("rate", 2);
       context.runFor(3_000);
 
-      int noticeCount = context.collectNotices("quote").size();
-      assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(2));
+      assertThat(context.collectNotices("quote")).hasSize(2);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A wait needs a task for every stale fact of the shard",
-      withExceptions = OpenBugException.class)
   void unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheLimit() {
     try (TestCluster context = new TestCluster(1)) {
       commitAll(context, defineQuotes(context, 2 * MAX_TASK_COUNT, Key.ofEvidence("rate")).size());
@@ -144,14 +134,11 @@ class HeapBudgetTest {
       RepairProgress progress =
           context.waitFor(context.getApi(0).waitForRepairs(request, Cancellation.NONE));
 
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(progress.getIsDone()).isTrue();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All shard leaders of a node fill the same free capacity, and exceed the reserves",
-      withExceptions = OpenBugException.class)
   void factsWithoutAWorkerOnManyShardsLeaveRoomForAnotherFunction() {
     try (TestCluster context = new TestCluster(1, 24)) {
       context.functionVersions.put("tax", 1);
@@ -172,17 +159,11 @@ class HeapBudgetTest {
       context.putEvidence("vat", 1);
       context.runFor(2_000);
 
-      assertBugIsFixed(
-          () ->
-              assertThat(taxKeys)
-                  .allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2));
+      assertThat(taxKeys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A function at its lease budget pauses the flow that it shares with other functions",
-      withExceptions = OpenBugException.class)
   void functionAtItsLimitOfLeasesDelaysNoOtherFunctionOfTheSameWrite() {
     try (TestCluster context = new TestCluster(1)) {
       context.functionVersions.put("report", 1);
@@ -202,7 +183,7 @@ class HeapBudgetTest {
 
       long leaseCount = getLeaderStatus(context).getLeaseCount();
       assertThat(leaseCount).isPositive();
-      assertBugIsFixed(() -> assertThat(leaseCount).isGreaterThan(keys.size()));
+      assertThat(leaseCount).isGreaterThan(keys.size());
     }
   }
 
@@ -295,11 +276,11 @@ class HeapBudgetTest {
     return keys;
   }
 
-  private static LeaderStatus getLeaderStatus(TestCluster context) {
+  static LeaderStatus getLeaderStatus(TestCluster context) {
     return context.getStatus(SHARD_LEADER).getShards(0).getLeader();
   }
 
-  private static void setHeapBytes(TestCluster context, long limitBytes) {
+  static void setHeapBytes(TestCluster context, long limitBytes) {
     MemoryLimit heap =
         MemoryLimit.newBuilder()
             .setKind(MemoryLimit.Kind.KIND_HEAP)

@@ -198,12 +198,13 @@ class WaitCoverageTest {
 
   @SeededTest
   void newLeaderWaitsForFactsWhoseReadsItLacks(long seed) {
-    checkWaitOnNewLeader(seed, 100, true);
+    checkWaitOnNewLeader(seed, 600, true);
   }
 
   @SeededTest
   void newLeaderWaitsForFactsWhoseLoggedRunsReadTheKey(long seed) {
     checkWaitOnNewLeader(seed, 0, false);
+    checkWaitOnNewLeader(seed, 100, false);
   }
 
   private static void checkWaitOnNewLeader(long seed, int extraCount, boolean isUnknown) {
@@ -217,7 +218,7 @@ class WaitCoverageTest {
 
       assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "rate")).getFactsList())
           .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
-          .containsExactlyInAnyOrder(tuple("price", isUnknown), tuple("basket", isUnknown));
+          .containsExactlyInAnyOrder(tuple("price", false), tuple("basket", isUnknown));
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(2);
       context.functionVersions.put(FUNCTION, 1);
       assertThat(waitForRepairs(context, revision, 30_000)).isEqualTo(DONE);
@@ -312,12 +313,74 @@ class WaitCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A record has the keys of its failed run only if they are few",
-      withExceptions = OpenBugException.class)
   void factWithManyKeysBlocksNoUnrelatedWaitAfterAnElection() {
     try (TestCluster context = new TestCluster(1)) {
+      context.defineFact("total", createFailingProgram(RATE, 1_000));
       failBasket(context, createFailingProgram(RATE, 100));
+      context.waitForStatus("total", FACT_STATUS_FAILED);
+      replaceLeaderWithoutWorker(context);
+
+      assertThat(waitForPut(context, "other")).isEqualTo(DONE);
+      assertThat(waitForPut(context, "fee999")).isEqualTo(ONE_STALE);
+    }
+  }
+
+  @Test
+  void failedBatchReadBlocksOnlyTheWaitsForItsInputsAfterAnElection() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.putEvidence("vat", INVALID_VALUE);
+      context.defineFact("price", createFailingProgram(RATE, 0));
+      context.defineFact("tax", createFailingProgram(Key.ofEvidence("vat"), 0));
+      context.defineFact("cost", Key.ofEvidence("fee"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Stream.generate(worker::takeJob).limit(3).toList().forEach(worker::commitJob);
+      worker.readAllFactsAtOnce();
+      context.defineFact("basket", Key.ofFact("price"), Key.ofFact("cost"), Key.ofFact("tax"));
+      context.waitForStatus("basket", FACT_STATUS_FAILED);
+      context.runFor(100);
+      worker.close();
+      replaceLeaderWithoutWorker(context);
+
+      assertThat(waitForPut(context, "other")).isEqualTo(DONE);
+      for (String key : List.of("rate", "fee", "vat")) {
+        assertThat(waitForPut(context, key).getStaleCount()).as(key).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void failedBatchReaderIsNotRunAgainWhenAValidInputChanges() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.functionVersions.put("total", 1);
+      context.defineFact("price", createFailingProgram(RATE, 0));
+      context.defineFact("cost", Key.ofEvidence("fee"));
+      List<Program.Step> steps =
+          List.of(new Program.Read(Key.ofFact("price")), new Program.Read(Key.ofFact("cost")));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      Stream.generate(worker::takeJob).limit(2).toList().forEach(worker::commitJob);
+      worker.readAllFactsAtOnce();
+      context.defineFact("basket", new Program("total", steps, 10, 0));
+      context.waitForStatus("basket", FACT_STATUS_FAILED);
+      worker.close();
+      context.functionVersions.remove("total");
+      context.startWorker();
+
+      for (int value = 0; value < 3; value++) {
+        assertThat(waitForRepairs(context, context.putEvidence("fee", value).getRevision(), 2_000))
+            .isEqualTo(DONE.toBuilder().setFailedCount(1).build());
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A FAILED input passes at most 256 of its keys on to its readers",
+      withExceptions = OpenBugException.class)
+  void factBehindAnInputWithManyKeysBlocksNoUnrelatedWaitAfterAnElection() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 600));
       replaceLeaderWithoutWorker(context);
 
       RepairProgress progress = waitForPut(context, "other");

@@ -3,7 +3,6 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -18,10 +17,8 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first failure after a commit is logged and announced, with a new version. */
 class WithdrawalTest {
@@ -158,29 +155,49 @@ class WithdrawalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A parked batch read watches only the inputs that it lacked",
-      withExceptions = OpenBugException.class)
   void deleteOfAValidInputOfABlockedBatchReadWithdrawsTheReader() {
+    assertBatchReaderIsWithdrawn("second", false);
+  }
+
+  @Test
+  void deleteBehindAValidInputOfABlockedBatchReadWithdrawsTheReader() {
+    assertBatchReaderIsWithdrawn("cost", false);
+  }
+
+  @Test
+  void deleteOfAnInputThatArrivedAfterABatchReadWasBlockedWithdrawsTheReader() {
+    assertBatchReaderIsWithdrawn("second", true);
+  }
+
+  /** The basket reads {@code first}, which has no worker, in one batch with {@code second}. */
+  private static void assertBatchReaderIsWithdrawn(String deletedKey, boolean isSecondLate) {
     try (TestCluster context = new TestCluster(1)) {
       context.defineFact("first", new Program("other", List.of(), 10, 0));
-      context.defineFact("second");
+      context.defineFact("cost", Key.ofEvidence("rate"));
       context.defineFact("basket");
       ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
       worker.readAllFactsAtOnce();
       worker.commitJob(worker.takeJob());
       worker.commitJob(worker.takeJob());
+      context.defineFact("second", Key.ofFact("cost"));
+      Job secondJob = worker.takeJob();
+      if (!isSecondLate) {
+        worker.commitJob(secondJob);
+      }
       Program program = TestCluster.createProgram(10, 0, Key.ofFact("first"), Key.ofFact("second"));
       context.writeChange(
           Change.newBuilder()
               .setRedefineFact(context.catalog.createDefinition("basket", program, List.of()))
               .build());
+      context.runFor(1_000);
+      if (isSecondLate) {
+        worker.commitJob(secondJob);
+      }
       assertThat(context.collectNotices("basket")).hasSize(1);
 
-      context.deleteFact("second");
+      context.deleteFact(deletedKey);
 
-      Notice notice = context.collectNotices("basket").getLast();
-      assertBugIsFixed(() -> assertThat(notice.getIsWithdrawn()).isTrue());
+      assertThat(context.collectNotices("basket").getLast().getIsWithdrawn()).isTrue();
     }
   }
 

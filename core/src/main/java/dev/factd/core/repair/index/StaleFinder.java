@@ -108,17 +108,24 @@ public final class StaleFinder {
     return new RecentChangeScan(term, record -> listener.checkFact(record, UNKNOWN_KEY));
   }
 
-  /** Whether the index is incomplete, or stale facts lack a task for another reason. */
+  /** Whether the index is incomplete. */
   public boolean isScanning() {
-    return scanPhase != ScanPhase.DONE || hasSkippedFacts;
+    return scanPhase != ScanPhase.DONE;
   }
 
-  /** The listener has given some stale facts no task yet. */
+  /** Whether stale facts may lack a task because of the node's limit of tasks. */
+  public boolean hasSkippedFacts() {
+    return hasSkippedFacts;
+  }
+
   public void setHasSkippedFacts(boolean hasSkippedFacts) {
     this.hasSkippedFacts = hasSkippedFacts;
   }
 
-  /** Unless {@link #isScanning}, every fact that is stale at this revision has a task. */
+  /**
+   * Unless {@link #isScanning} or {@link #hasSkippedFacts}, every fact that is stale at this
+   * revision has a task.
+   */
   public long getProcessedRevision() {
     return jobs.stream().mapToLong(job -> job.revision - 1).min().orElse(receivedRevision);
   }

@@ -50,7 +50,7 @@ public final class InputSubscriber {
   // around a dependency cycle for ever.
   private final List<RequestedInput> formerlyAwaited = new ArrayList<>();
   private long checkedNanos;
-  private long undefinedChangeCount;
+  private long updateCount;
 
   public InputSubscriber(LeaderTerm term, ShardRouter router, InputResolver resolver) {
     this.term = term;
@@ -60,9 +60,9 @@ public final class InputSubscriber {
     this.checkedNanos = term.loop().getNanoTime();
   }
 
-  /** Counts the changes of {@link RequestedInput#getUndefinedFactHash} among all inputs. */
-  public long getUndefinedChangeCount() {
-    return undefinedChangeCount;
+  /** Counts the updates of all inputs. */
+  public long getUpdateCount() {
+    return updateCount;
   }
 
   RequestedInput acquireInput(InputRef ref, boolean isAwaited, int readLevel, boolean needsStatus) {
@@ -149,7 +149,7 @@ public final class InputSubscriber {
 
   private void applyUpdate(
       Source source, RequestedInput input, InputUpdate update, ShardMessage message) {
-    long previousUndefinedHash = input.getUndefinedFactHash();
+    input.updateNumber = ++updateCount;
     input.status = update.getStatus();
     input.failure =
         failureMessages.replaceMessage(
@@ -158,7 +158,6 @@ public final class InputSubscriber {
                 ? update.getFailureMessage()
                 : null);
     input.indirectUndefinedHash = update.getUndefinedFactHash();
-    undefinedChangeCount += input.getUndefinedFactHash() == previousUndefinedHash ? 0 : 1;
     input.readKeyHashes = update.getReadKeyHashesList();
     input.areReadKeysTruncated = update.getAreReadKeysTruncated();
     if (input.isDelivered()) {

@@ -48,6 +48,20 @@ public final class InputWait {
     return inputs;
   }
 
+  /**
+   * Whether an input has changed since {@link InputSubscriber#getUpdateCount} was {@code count}.
+   */
+  public boolean hasUpdateAfter(long count) {
+    return Iterables.any(inputs, input -> input.updateNumber > count);
+  }
+
+  /** Call only while the wait has a blocker. */
+  public void removeDeliveredInputs() {
+    RequestedInput blocker = getBlocker();
+    inputs.removeIf(RequestedInput::isDelivered);
+    blockerIndex = inputs.indexOf(blocker);
+  }
+
   public boolean areAllDelivered() {
     return Iterables.all(inputs, RequestedInput::isDelivered);
   }

@@ -27,6 +27,9 @@ public final class RequestedInput {
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
 
+  /** {@link InputSubscriber#getUpdateCount} after the input's last update, or 0. */
+  long updateNumber;
+
   int userCount;
   int awaitedUserCount;
   int readLevel;

@@ -167,6 +167,11 @@ public final class RepairPolicy<R extends Repair> {
     }
   }
 
+  /** Returns the id of the flow from which the selected repair came. */
+  public long getSelectedFlowId() {
+    return getSelectedFlow().id;
+  }
+
   /** Selects no repair from the flow of the selected one until the next interval. */
   public void pauseFlow() {
     limitFlow(getSelectedFlow()).isPaused = true;

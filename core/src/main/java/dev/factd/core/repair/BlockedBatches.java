@@ -1,0 +1,225 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.DependencyIndex;
+import dev.factd.core.repair.input.ImportRefusedException;
+import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.repair.input.InputSubscriber;
+import dev.factd.core.repair.input.InputWait;
+import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.repair.input.ResolvedInput;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches all inputs of a task whose run asked for several at once, and is blocked by one of them.
+ * Its wait hears only of that one, but any other may become undefined. The VALID inputs are watched
+ * through the reverse index, and join the wait when they are stale.
+ */
+final class BlockedBatches {
+  private static final int BUDGET_PER_TICK = 65_536;
+  // Resolving an input costs about as much as comparing this many update numbers.
+  private static final int REFRESH_COST = 16;
+
+  private static final class Watch {
+    /** The inputs that the run asked for. Empty if its hints were evicted before it was blocked. */
+    LongSet inputHashes = LongSet.of();
+
+    /** The inputs that {@link #closure} covers. */
+    final LongSet validHashes = new LongOpenHashSet(0);
+
+    Closure closure = Closure.EMPTY;
+    boolean isClosureStale;
+    // Negative if the watch must be refreshed.
+    long refreshedUpdateCount = -1;
+  }
+
+  private final LeaderTerm term;
+  private final InputSubscriber subscriber;
+  private final InputResolver resolver;
+  private final DependencyIndex index;
+  private final RunAdmission runAdmission;
+  private final ClosureBuilder builder = new ClosureBuilder();
+  private final Reference2ObjectLinkedOpenHashMap<Task, Watch> watches =
+      new Reference2ObjectLinkedOpenHashMap<>();
+  // The present pass has yet to check at most this many tasks at the start of watches.
+  private int uncheckedCount;
+  private long checkedUpdateCount;
+  private boolean needsPass;
+  private long budget;
+
+  BlockedBatches(
+      LeaderTerm term,
+      InputSubscriber subscriber,
+      InputResolver resolver,
+      DependencyIndex index,
+      RunAdmission runAdmission) {
+    this.term = term;
+    this.subscriber = subscriber;
+    this.resolver = resolver;
+    this.index = index;
+    this.runAdmission = runAdmission;
+  }
+
+  /** Watches a WAITING task until {@link #removeTask}. */
+  void addTask(Task task) {
+    if (!watches.containsKey(task)) {
+      watches.put(task, new Watch());
+      needsPass = true;
+    }
+  }
+
+  void removeTask(Task task) {
+    Watch watch = watches.remove(task);
+    if (watch != null) {
+      index.indexFact(task.hash, watch.closure, null);
+    }
+  }
+
+  /** Whether the task is watched, and its batch has that input. */
+  boolean hasInput(Task task, long inputHash) {
+    Watch watch = watches.get(task);
+    return watch != null && watch.inputHashes.contains(inputHash);
+  }
+
+  /** Adds the task's watched keys, if it has any, to an index that has been cleared. */
+  void indexTask(Task task) {
+    Watch watch = watches.get(task);
+    if (watch != null) {
+      index.indexFact(task.hash, null, watch.closure);
+    }
+  }
+
+  /** A key that the task may depend on has changed. */
+  void recordChange(Task task) {
+    Watch watch = watches.get(task);
+    if (watch != null
+        && !watch.isClosureStale
+        && !term.store().getSegments().isCurrent(watch.closure)) {
+      watch.isClosureStale = true;
+      watch.refreshedUpdateCount = -1;
+      needsPass = true;
+    }
+  }
+
+  /**
+   * Passes each task whose inputs have changed to {@code onRefresh}, or to {@code onInputsLost} if
+   * only another run can name them.
+   */
+  void tick(Consumer<Task> onRefresh, Consumer<Task> onInputsLost) {
+    if (uncheckedCount == 0 && (needsPass || checkedUpdateCount != subscriber.getUpdateCount())) {
+      needsPass = false;
+      checkedUpdateCount = subscriber.getUpdateCount();
+      uncheckedCount = watches.size();
+    }
+    uncheckedCount = Math.min(uncheckedCount, watches.size());
+    budget = Math.min(budget, 0) + BUDGET_PER_TICK;
+    for (; budget > 0 && uncheckedCount > 0 && !watches.isEmpty(); uncheckedCount--) {
+      Task task = watches.firstKey();
+      Watch watch = watches.getAndMoveToLast(task);
+      InputWait wait = Objects.requireNonNull(task.inputWait);
+      budget -= wait.getInputs().size();
+      if (watch.isClosureStale && task.batchHints == null) {
+        onInputsLost.accept(task);
+      } else if (wait.hasUpdateAfter(watch.refreshedUpdateCount)) {
+        refreshWatch(task, watch, wait);
+        onRefresh.accept(task);
+      }
+    }
+  }
+
+  private void refreshWatch(Task task, Watch watch, InputWait wait) {
+    watch.refreshedUpdateCount = subscriber.getUpdateCount();
+    budget -= (long) REFRESH_COST * (wait.getInputs().size() + watch.validHashes.size());
+    List<InputRef> hints = task.batchHints;
+    if (hints == null
+        || (watch.inputHashes.isEmpty() && !runAdmission.admitKeys(2 * hints.size()))) {
+      return;
+    }
+    if (watch.inputHashes.isEmpty()) {
+      watch.inputHashes = LongOpenHashSet.toSet(hints.stream().mapToLong(InputRef::getHash));
+    }
+    if (watch.isClosureStale) {
+      watch.isClosureStale = false;
+      watch.validHashes.clear();
+    } else {
+      builder.addClosure(watch.closure);
+    }
+    wait.removeDeliveredInputs();
+    LongSet missingHashes =
+        LongOpenHashSet.toSet(
+            wait.getInputs().stream().mapToLong(input -> input.getRef().getHash()));
+    for (InputRef hint : hints) {
+      if (!missingHashes.contains(hint.getHash()) && !watch.validHashes.contains(hint.getHash())) {
+        watchInput(task, watch, wait, hint);
+      }
+    }
+    if (!runAdmission.admitKeys(builder.getSize() - watch.closure.getEntryCount())) {
+      builder.clear();
+      watch.validHashes.clear();
+    }
+    Closure closure = builder.takeClosure();
+    index.indexFact(task.hash, watch.closure, closure);
+    watch.closure = closure;
+    updateBatchKeys(Objects.requireNonNull(task.attempt), watch, wait);
+  }
+
+  private void watchInput(Task task, Watch watch, InputWait wait, InputRef hint) {
+    budget -= REFRESH_COST;
+    ResolvedInput input;
+    try {
+      input = resolver.resolveInput(hint);
+    } catch (RequestException | ImportRefusedException _) {
+      // The next pass tries again.
+      watch.refreshedUpdateCount = -1;
+      needsPass = true;
+      return;
+    }
+    if (input == null) {
+      wait.addInput(hint, task.readLevel, false);
+    } else {
+      input.addTo(builder);
+      watch.validHashes.add(hint.getHash());
+    }
+  }
+
+  /** While the repair of an input is making progress, the earlier keys remain. */
+  private void updateBatchKeys(Attempt attempt, Watch watch, InputWait wait) {
+    List<RequestedInput> blocked =
+        wait.getInputs().stream()
+            .filter(
+                input -> input.isBlocked() && watch.inputHashes.contains(input.getRef().getHash()))
+            .toList();
+    if (blocked.size() + watch.validHashes.size() == watch.inputHashes.size()) {
+      attempt.batchKeys = collectKeys(attempt, watch, blocked);
+    }
+  }
+
+  /** Returns null if an input has not named all its keys, or they exceed a limit. */
+  private @Nullable Closure collectKeys(
+      Attempt attempt, Watch watch, List<RequestedInput> blocked) {
+    LongSet keyHashes = new LongOpenHashSet(watch.inputHashes);
+    for (RequestedInput input : blocked) {
+      if (input.areReadKeysTruncated() || keyHashes.size() > RunHistory.MAX_LOGGED_KEY_COUNT) {
+        return null;
+      }
+      keyHashes.addAll(input.getReadKeyHashes());
+      budget -= input.getReadKeyHashes().size();
+    }
+    keyHashes.forEach(hash -> builder.addEntry(hash, 0));
+    builder.addClosure(attempt.closure);
+    builder.addClosure(watch.closure);
+    Closure keys = builder.takeClosure();
+    int previousCount = attempt.batchKeys == null ? 0 : attempt.batchKeys.getEntryCount();
+    return runAdmission.admitKeys(keys.getEntryCount() - previousCount) ? keys : null;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
+import static dev.factd.simulation.scenario.HeapBudgetTest.getLeaderStatus;
+import static dev.factd.simulation.scenario.HeapBudgetTest.setHeapBytes;
+import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.memory.HeapBudgets;
+import dev.factd.protocol.Notice;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** More facts are FAILED or blocked than a node may have tasks. */
+class TaskEvictionTest {
+  private static final int MAX_TASK_COUNT = 64;
+  private static final long INVALID_VALUE = 13;
+  private static final Key RATE = Key.ofEvidence("rate");
+  private static final Program QUOTE =
+      new Program(FUNCTION, List.of(new Program.FailIf(RATE, INVALID_VALUE)), 1_000, 0);
+  private static final RepairProgress DONE = RepairProgress.newBuilder().setIsDone(true).build();
+
+  @SeededTest
+  void allFailingFactsAreWithdrawnAndLaterRepaired(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = commitQuotes(context, 4 * MAX_TASK_COUNT);
+
+      context.putEvidence("rate", INVALID_VALUE);
+      context.runFor(3_000);
+
+      assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
+      keys.stream().limit(10).forEach(key -> context.waitForStatus(key, FACT_STATUS_FAILED));
+      assertThat(waitForPut(context, "rate", 2)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  /** These facts have no commit, so only their failed runs show what they depend on. */
+  @SeededTest
+  void evictedFactsStayDependentsOfWhatTheirRunsRead(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      List<String> keys = defineFacts(context, 4 * MAX_TASK_COUNT, QUOTE);
+      context.startWorker();
+      limitTasks(context);
+      context.electLeader(SHARD_GROUP, 0);
+      context.runFor(5_000);
+
+      assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "other")).isEmpty();
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).hasSameElementsAs(keys);
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(1_000);
+      long revision = context.putEvidence("rate", 2).getRevision();
+      assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
+      context.functionVersions.put(FUNCTION, 1);
+      assertThat(waitForRepairs(context, revision, 5_000)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  /** A first definition is no revision, so only the periodic pass finds the evicted facts. */
+  @Test
+  void evictedFactsAreRepairedAfterTheirInputIsDefined() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFacts(context, 2 * MAX_TASK_COUNT, new Program("missing", List.of(), 10, 0));
+      List<String> keys =
+          IntStream.range(0, 2 * MAX_TASK_COUNT).mapToObj(index -> "total/" + index).toList();
+      keys.forEach(key -> context.defineFact(key, Key.ofFact("cost")));
+      context.startWorker();
+      limitTasks(context);
+      context.electLeader(SHARD_GROUP, 0);
+      context.runFor(3_000);
+
+      context.defineFact("cost");
+      context.runFor(35_000);
+
+      assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
+    }
+  }
+
+  /** Shard 1 can evict none of its tasks while the blocked tasks of shard 0 wait for them. */
+  @Test
+  void shardRepairsAFactWhileBlockedReadersNeedAllItsTasks() {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      context.electLeader(SHARD_GROUP + 1, TestCluster.SHARD_LEADER);
+      String quote = context.findKey("quote", 1);
+      context.defineFact(quote, Key.ofEvidence("vat"));
+      context.startWorker();
+      context.waitUntilValid(quote);
+      context.putEvidence("rate", INVALID_VALUE);
+      for (int index = 0; index < MAX_TASK_COUNT; index++) {
+        String cost = context.findKey("cost/" + index + "/", 1);
+        context.defineFact(cost, QUOTE);
+        context.defineFact(context.findKey("total/" + index + "/", 0), Key.ofFact(cost));
+      }
+      context.runFor(1_000);
+      limitTasks(context);
+
+      context.putEvidence("vat", 1);
+
+      assertThat(context.collectNotices(quote)).hasSize(2);
+    }
+  }
+
+  /** Each fact reads itself, so no task can be evicted. */
+  @Test
+  void cyclesTakeNoMoreTasksThanTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      for (int index = 0; index < 4 * MAX_TASK_COUNT; index++) {
+        context.defineFact("quote/" + index, Key.ofFact("quote/" + index));
+      }
+      limitTasks(context);
+      context.electLeader(SHARD_GROUP, 0);
+      context.electLeader(SHARD_GROUP, TestCluster.SHARD_LEADER);
+      context.startWorker();
+
+      context.runFor(20_000);
+
+      assertThat(getLeaderStatus(context).getStaleCount()).isBetween(1L, 2L * MAX_TASK_COUNT);
+    }
+  }
+
+  @Test
+  void waitCountsALowerBoundOfManyDependentsWithoutATask() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitQuotes(context, 3_000);
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(1_000);
+      long revision = context.putEvidence("rate", 2).getRevision();
+
+      RepairProgress progress = waitForRepairs(context, revision, 1_000);
+
+      assertThat(progress.getIsScanning()).isTrue();
+      assertThat(progress.getStaleCount()).isBetween(1_024L, 2_999L);
+      assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
+      context.functionVersions.put(FUNCTION, 1);
+      assertThat(waitForRepairs(context, revision, 20_000)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a task has a failure, so an evicted fact is STALE until it runs again",
+      withExceptions = OpenBugException.class)
+  void waitEndsAfterMoreDependentsHaveFailedThanTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      commitQuotes(context, 2 * MAX_TASK_COUNT);
+
+      RepairProgress progress = waitForPut(context, "rate", INVALID_VALUE);
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  private static List<String> commitQuotes(TestCluster context, int count) {
+    List<String> keys = defineFacts(context, count, QUOTE);
+    context.startWorker();
+    keys.forEach(context::waitUntilValid);
+    limitTasks(context);
+    return keys;
+  }
+
+  private static List<String> defineFacts(TestCluster context, int count, Program program) {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> "quote/" + index).toList();
+    keys.forEach(key -> context.defineFact(key, program));
+    return keys;
+  }
+
+  private static void limitTasks(TestCluster context) {
+    setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+  }
+
+  private static RepairProgress waitForPut(TestCluster context, String key, long value) {
+    return waitForRepairs(context, context.putEvidence(key, value).getRevision(), 5_000);
+  }
+
+  private static Notice getLastNotice(TestCluster context, String key) {
+    return List.copyOf(context.cluster.getHistory().getNotices(key).values()).getLast();
+  }
+}
