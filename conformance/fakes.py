@@ -155,12 +155,12 @@ class FakeNode:
                 request, responses = self._held_writes.pop(0)
                 responses.put(WriteResponse(outcome=outcome, revision=200, sequence=request.id.sequence))
 
-    def refuse_write(self, sequence: int) -> None:
-        """Give the held attempts of one write a permanent refusal."""
+    def refuse_write(self, sequence: int, outcome: WriteOutcome = WriteOutcome.WRITE_OUTCOME_HASH_COLLISION) -> None:
+        """Refuse the held attempts of one write."""
         with self._lock:
             for request, responses in [held for held in self._held_writes if held[0].id.sequence == sequence]:
                 self._held_writes.remove((request, responses))
-                responses.put(WriteResponse(outcome=WriteOutcome.WRITE_OUTCOME_HASH_COLLISION, sequence=sequence))
+                responses.put(WriteResponse(outcome=outcome, revision=200, sequence=sequence))
 
     def close(self) -> None:
         self._server.stop(None)

@@ -4,6 +4,7 @@ import json
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
@@ -22,6 +23,7 @@ from factd import (
     Worker,
     WriteOutcome,
 )
+from factd.v1.evidence_pb2 import WriteRequest
 
 
 class Operations:
@@ -53,6 +55,19 @@ class Operations:
 
     def start_put_all(self, keys: list[str]) -> None:
         threading.Thread(target=self._client.put_all, args=[dict.fromkeys(keys, b"")]).start()
+
+    def write_in_order(self, requests: list[str]) -> list[tuple[bool, int]]:
+        """Start each WriteRequest, which is in hexadecimal, without waiting for the earlier ones."""
+        futures = []
+        with ThreadPoolExecutor(len(requests)) as executor:
+            for request in map(WriteRequest.FromString, map(bytes.fromhex, requests)):
+                # Calls on different threads have an order only once they have their sequences.
+                last_sequence = self._client._writer._last_sequence
+                futures.append(executor.submit(self._client.write, request.changes, request.conditions))
+                while self._client._writer._last_sequence == last_sequence:
+                    time.sleep(0.001)
+        responses = [future.result() for future in futures]
+        return [(response.outcome == WriteOutcome.WRITE_OUTCOME_APPLIED, response.revision) for response in responses]
 
     def start_delete_fact(self, key: str) -> None:
         threading.Thread(target=self._client.delete_fact, args=[key]).start()

@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest
 from harness import TIMEOUT_S, Cluster, Driver, DriverError, SingleTargetProxy, run_factd, wait_until
 
 MAX_VALUE_BYTES = 1 << 20
@@ -73,6 +74,48 @@ def test_publisher_leaves_the_last_value_of_each_key(sdk: Driver, name: str) -> 
     keys = [f"{name}/{index}" for index in range(300)]
     sdk.call("publish", keys, 30)
     assert sdk.call("scan_evidence", name) == dict.fromkeys(keys, "30")
+
+
+def assert_feed_shares_holds(
+    sdk: Driver, name: str, requests: list[WriteRequest], expected_outcomes: list[bool]
+) -> None:
+    """Repeat the feed until a repair of the key `name` holds it. The order must be kept each time."""
+    start_worker(sdk, name)
+    sdk.call("define", name, {name: f"evidence:{name} sleep:500"})
+    look_up(sdk, name)
+
+    def shares_holds() -> bool:
+        results = sdk.call("write_in_order", [request.SerializeToString().hex() for request in requests])
+        assert [is_applied for is_applied, _ in results] == expected_outcomes
+        return len({revision for _, revision in results}) <= len(results) // 2
+
+    wait_until(shares_holds)
+
+
+def create_put(key: str, value: object) -> Change:
+    return Change(put=Put(key=key, value=str(value).encode()))
+
+
+def test_atomic_writes_with_different_keys_share_a_hold(sdk: Driver, name: str) -> None:
+    requests = [
+        WriteRequest(changes=[create_put(name, index), create_put(f"{name}/{index % 2}", index)]) for index in range(20)
+    ]
+    assert_feed_shares_holds(sdk, name, requests, [True] * len(requests))
+    assert sdk.call("scan_evidence", name) == {name: "19", f"{name}/0": "18", f"{name}/1": "19"}
+
+
+def test_alternating_conditional_and_unconditional_writes_share_a_hold(sdk: Driver, name: str) -> None:
+    is_absent = [Condition(key=name, version=0)]
+    requests = [
+        WriteRequest(changes=[create_put(name, "unconditional")]),
+        WriteRequest(changes=[create_put(f"{name}/refused", "")], conditions=is_absent),
+        WriteRequest(changes=[Change(delete_evidence=name)]),
+        WriteRequest(changes=[create_put(f"{name}/accepted", "")], conditions=is_absent),
+        WriteRequest(changes=[create_put(name, "first")], conditions=is_absent),
+        WriteRequest(changes=[create_put(name, "second")], conditions=is_absent),
+    ]
+    assert_feed_shares_holds(sdk, name, 4 * requests, 4 * [True, False, True, True, True, False])
+    assert sdk.call("scan_evidence", name) == {name: "first", f"{name}/accepted": ""}
 
 
 def test_bulk_calls_exceed_the_limit_of_one_request(sdk: Driver, name: str) -> None:

@@ -4,11 +4,12 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from typing import Any
 
 import grpc
 import pytest
 from factd import WriteOutcome
-from factd.v1.evidence_pb2 import WriteRequest
+from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest
 from fakes import FakeNode, FaultProxy
 from harness import TIMEOUT_S, Driver, DriverError, create_plaintext_environment, wait_until
 
@@ -49,29 +50,71 @@ def assert_times_out(sdk: Driver, operation: str, *arguments: object) -> str:
     return str(failure.value)
 
 
-def test_compare_and_set_waits_for_a_published_value(node: FakeNode, connect: Connect) -> None:
+def wait_for_value(node: FakeNode, value: bytes) -> WriteRequest:
+    """Return the first attempt that puts `value`."""
+    wait_until(lambda: any(write.changes[0].put.value == value for write in node.writes))
+    return next(write for write in node.writes if write.changes[0].put.value == value)
+
+
+def test_compare_and_set_follows_a_published_value(node: FakeNode, connect: Connect) -> None:
     sdk = connect(node.address)
     node.holds_writes = True
     sdk.call("publish_value", "key", "published")
-    assert_times_out(sdk, "compare_and_set", "key", 5, "overtaking")
-    sdk.start_call("compare_and_set", "key", 5, "waiting")
-    wait_until(lambda: node.writes)
+    sdk.start_call("compare_and_set", "key", 5, "conditional")
+    published, conditional = wait_for_value(node, b"published"), wait_for_value(node, b"conditional")
+    assert list(conditional.previous_sequences) == [published.id.sequence]
     node.release_writes()
     assert sdk.read_result()
-    assert list(dict.fromkeys(write.changes[0].put.value for write in node.writes)) == [b"published", b"waiting"]
 
 
-def test_published_value_waits_for_a_compare_and_set(node: FakeNode, connect: Connect) -> None:
+def test_published_value_follows_a_compare_and_set(node: FakeNode, connect: Connect) -> None:
+    """The later value must not replace the earlier one, which the condition has to see."""
     sdk = connect(node.address)
     node.holds_writes = True
+    sdk.call("publish_value", "key", "earlier")
     sdk.call("start_compare_and_set", "key", 5, "conditional")
-    wait_until(lambda: node.writes)
-    sdk.call("publish_value", "key", "published")
-    sdk.call("publish_value", "marker", "marker")
-    wait_until(lambda: any(write.changes[0].put.key == "marker" for write in node.writes))
-    assert {write.changes[0].put.value for write in node.writes} == {b"conditional", b"marker"}
+    conditional = wait_for_value(node, b"conditional")
+    sdk.call("publish_value", "key", "later")
+    assert list(wait_for_value(node, b"later").previous_sequences) == [conditional.id.sequence]
+    assert list(conditional.previous_sequences) == [wait_for_value(node, b"earlier").id.sequence]
     node.release_writes()
-    wait_until(lambda: any(write.changes[0].put.value == b"published" for write in node.writes))
+
+
+def test_conditional_write_names_every_unordered_write_of_its_key(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("publish_value", "key", "published")
+    published = wait_for_value(node, b"published")
+    sdk.call("start_put_all", ["key"])
+    put = wait_for_value(node, b"")
+    sdk.call("start_compare_and_set", "key", 0, "conditional")
+    assert not put.previous_sequences
+    assert sorted(wait_for_value(node, b"conditional").previous_sequences) == [published.id.sequence, put.id.sequence]
+    node.release_writes()
+
+
+@pytest.mark.parametrize("operation", [("publish_value", "key", ""), ("start_put_all", ["key"])])
+def test_expired_write_is_not_renewed_after_a_later_condition(
+    node: FakeNode, connect: Connect, operation: tuple[Any, ...]
+) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call(*operation)
+    expired = wait_for_value(node, b"")
+    request = WriteRequest(conditions=[Condition(key="key")], changes=[Change(put=Put(key="other", value=b"test"))])
+    sdk.start_call("write_in_order", [request.SerializeToString().hex()])
+    wait_for_value(node, b"test")
+
+    def is_condition_released() -> bool:
+        node.refuse_write(expired.id.sequence, WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED)
+        return any(write.conditions and not write.previous_sequences for write in node.writes)
+
+    wait_until(is_condition_released)
+    node.release_writes()
+    sdk.read_result()
+    assert {write.id.SerializeToString() for write in node.writes if not write.conditions} == {
+        expired.id.SerializeToString()
+    }
 
 
 def test_write_names_the_unfinished_atomic_writes_of_its_keys(node: FakeNode, connect: Connect) -> None:

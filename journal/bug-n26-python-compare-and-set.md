@@ -12,7 +12,7 @@ dropped the write as older.
 [N28](bug-n28-write-overtakes-compare-and-set.md). A publisher keeps one lock for successive values of a key, and takes a new one after a
 conditional write, so a feed cannot starve that write. A write whose base revision has expired keeps its sequence.
 
-**Cost.** A compare-and-set waits for the acknowledgement of a published value, including its hold. The locks' CPU time was not measured.
+**Cost.** A compare-and-set waited for a published value and its hold, until [the cluster ordered them](bug-alternating-conditional-writes.md). The locks' CPU time was not measured.
 
-**Tests.** `test_compare_and_set_waits_for_a_published_value` and `test_published_value_waits_for_a_compare_and_set` in
+**Tests.** `test_compare_and_set_follows_a_published_value` and `test_published_value_follows_a_compare_and_set` in
 `conformance/test_sdk_faults.py`.

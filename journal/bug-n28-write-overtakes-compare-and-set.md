@@ -14,7 +14,7 @@ have no order, and their holds would add up. With version 0 they must wait, beca
 pass its condition and still be dropped. A write now gets its base revision with its sequence, so that it cannot outlive a later write's
 entry in the retry history.
 
-**Cost.** Asynchronous conditional writes of one key take a round trip and a hold each. Each write also updates one more map, which was not
+**Cost.** Asynchronous conditional writes of one key took a round trip and a hold each, until [the cluster ordered them](bug-alternating-conditional-writes.md). Each write also updates one more map, which was not
 measured.
 
 **Tests.** `ChangeOrderTest`. It replaces `WriteTest.compareAndSetDoesNotWaitForAnotherOfItsKey`, which asserted that two asynchronous

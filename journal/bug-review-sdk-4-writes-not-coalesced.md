@@ -18,8 +18,8 @@ A named write may never arrive, because a node refused it or its caller gave up.
 only the writes that are still unfinished. Its successors wait for that retry, and Java's retry budget goes to the oldest call. Two other designs were rejected without being built. Refusing an early write when it is applied would cost
 a hold for each reordering. Admitting it after a timeout would fail a named write that is merely slow.
 
-**Cost.** One protocol field, and up to 32 MiB on the root leader. A failed write of several keys [affects its successors](bug-feed-never-recovers.md). A write that tests a key still waits in the SDK for earlier writes that change it, and the reverse, so each such
-alternation takes a hold. After a failover, later writes wait for the retries of earlier ones. A node of 0.4.0 ignores the field.
+**Cost.** One protocol field, and up to 32 MiB on the root leader. A failed write of several keys [affects its successors](bug-feed-never-recovers.md).
+After a failover, later writes wait for the retries of earlier ones. A node of 0.4.0 ignores the field.
 
-**Tests.** `WriteSequencerTest`, `WriteOrderTest`, `ChangeOrderTest.waitingWritesWithDifferentKeysShareAHold` and `retryOmitsAPreviousWriteThatHasFailed`,
+**Tests.** `WriteSequencerTest`, `WriteOrderTest`, `test_atomic_writes_with_different_keys_share_a_hold` in `conformance/test_sdk.py`, `ChangeOrderTest.writeNamesTheLastAtomicWriteOfEachKey` and `retryOmitsAPreviousWriteThatHasFailed`,
 and `test_write_names_the_unfinished_atomic_writes_of_its_keys` in `conformance/test_sdk_faults.py`.

@@ -1,4 +1,7 @@
-"""Locks that keep the changes of one client in the order of their calls."""
+"""Keeps the changes of one client in the order of their calls.
+
+A change that is no write waits for exclusive locks. Writes share their locks, and the cluster orders them.
+"""
 
 import threading
 import time
@@ -12,7 +15,7 @@ Key = tuple[str, str]
 
 
 class Mode(Enum):
-    """Changes with the same mode share a lock, except for EXCLUSIVE."""
+    """Two changes of a key conflict unless both have the same one of the first three modes."""
 
     # A write changes the key without a condition on it. The cluster orders these by sequence.
     WRITE = auto()
@@ -21,6 +24,9 @@ class Mode(Enum):
     # A compare-and-set of an existing record. Two of them are on different threads, and so have no order.
     # Neither makes the cluster drop the other, whose condition fails instead.
     BLOCKING_COMPARE_AND_SET = auto()
+    # Any other write that tests and changes the key.
+    UPDATE = auto()
+    # A change that is no write.
     EXCLUSIVE = auto()
 
 
@@ -29,7 +35,12 @@ class LockSet:
     """The locks of one change."""
 
     modes: dict[Key, Mode]
+    # 0 for a change that is no write.
+    sequence: int = 0
+    # The change conflicted with an unfinished one, so it follows all earlier writes of its keys.
+    is_barrier: bool = False
     has_later_write: bool = False
+    has_later_barrier: bool = False
 
 
 class KeyLocks:
@@ -41,22 +52,45 @@ class KeyLocks:
         self._queues: dict[Key, list[LockSet]] = {}
 
     def request_locks(self, locks: LockSet, reusable_locks: LockSet | None = None) -> LockSet:
-        """Return `locks`, or else the equivalent `reusable_locks` if no conflicting request has followed them."""
+        """Return `locks`, or else the equivalent `reusable_locks` if no barrier has followed them."""
         with self._condition:
+            locks.is_barrier = any(
+                mode in (Mode.UPDATE, Mode.EXCLUSIVE) or earlier.modes[key] is not mode
+                for key, mode in locks.modes.items()
+                for earlier in self._queues.get(key, ())
+            )
+            is_barrier_write = locks.is_barrier and locks.sequence > 0
             for key, mode in locks.modes.items():
-                if mode is Mode.WRITE:
-                    for earlier in self._queues.get(key, ()):
-                        earlier.has_later_write = True
-            if reusable_locks and self._has_no_conflict(reusable_locks, with_later=True):
+                for earlier in self._queues.get(key, ()):
+                    earlier.has_later_write |= mode is Mode.WRITE or is_barrier_write
+            if reusable_locks and not reusable_locks.has_later_barrier:
+                reusable_locks.sequence = locks.sequence
                 reusable_locks.has_later_write = False
                 return reusable_locks
             for key in locks.modes:
+                for earlier in self._queues.get(key, ()) if is_barrier_write else ():
+                    earlier.has_later_barrier = True
                 self._queues.setdefault(key, []).append(locks)
             return locks
 
     def is_acquired(self, locks: LockSet) -> bool:
         with self._condition:
-            return self._has_no_conflict(locks, with_later=False)
+            return not locks.is_barrier or not any(
+                Mode.EXCLUSIVE in (mode, earlier.modes[key])
+                for key, mode in locks.modes.items()
+                for earlier in self._list_earlier_locks(key, locks)
+            )
+
+    def list_previous_sequences(self, locks: LockSet) -> set[int]:
+        """Return the writes that a barrier names. The cluster admits a named barrier only after its own."""
+        sequences = set()
+        with self._condition:
+            for key in locks.modes if locks.is_barrier else ():
+                for earlier in reversed(self._list_earlier_locks(key, locks)):
+                    sequences.add(earlier.sequence)
+                    if earlier.is_barrier:
+                        break
+        return sequences
 
     def wait_for_locks(self, locks: LockSet, deadline: float) -> None:
         with self._condition:
@@ -74,12 +108,5 @@ class KeyLocks:
                     del self._queues[key]
             self._condition.notify_all()
 
-    def _has_no_conflict(self, locks: LockSet, *, with_later: bool) -> bool:
-        """Compare `locks` with the later requests of their keys, or else with the earlier ones."""
-        for key, mode in locks.modes.items():
-            for other in reversed(self._queues[key]) if with_later else self._queues[key]:
-                if other is locks:
-                    break
-                if other.modes[key] is not mode or mode is Mode.EXCLUSIVE:
-                    return False
-        return True
+    def _list_earlier_locks(self, key: Key, locks: LockSet) -> list[LockSet]:
+        return self._queues[key][: self._queues[key].index(locks)]

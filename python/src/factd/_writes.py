@@ -65,11 +65,12 @@ class Writer:
             )
             for key in _get_atomic_keys(request):
                 self._atomic_sequences_by_key.setdefault(key, []).append(self._last_sequence)
+            locks.sequence = self._last_sequence
             return self.locks.request_locks(locks, reusable_locks)
 
-    def list_previous_sequences(self, request: WriteRequest) -> list[int]:
-        """Return those of the next attempt, so that no write overtakes one of several keys."""
-        previous_sequences = set()
+    def list_previous_sequences(self, request: WriteRequest, locks: LockSet) -> list[int]:
+        """Return those of the next attempt, so that no write overtakes a conflicting one or one of several keys."""
+        previous_sequences = self.locks.list_previous_sequences(locks)
         with self._lock:
             for change in request.changes if self._atomic_sequences_by_key else ():
                 sequences = self._atomic_sequences_by_key.get(_get_key(change), [])
@@ -113,10 +114,15 @@ class Writer:
             self._record_abandoned_write(request)
             raise
         finally:
-            self._remove_atomic_write(request, has_failed=response is None)
-            self.locks.release_locks(locks)
+            self._remove_atomic_write(request)
+            self.release_write(locks, has_failed=response is None)
         self._resolve_write()
         return response
+
+    def release_write(self, locks: LockSet, *, has_failed: bool) -> None:
+        self.locks.release_locks(locks)
+        with self._lock:
+            self.failure_count += has_failed
 
     def cancel_abandoned_writes(self, keys: Iterable[str], deadline: float) -> None:
         """Call it with the locks of the facts before a define, which has no WriteId that would order it.
@@ -145,18 +151,17 @@ class Writer:
         with self._lock:
             self._unresolved_count -= 1
 
-    def _remove_atomic_write(self, request: WriteRequest, *, has_failed: bool) -> None:
+    def _remove_atomic_write(self, request: WriteRequest) -> None:
         keys = _get_atomic_keys(request)
         with self._lock:
             for key in keys:
                 self._atomic_sequences_by_key[key].remove(request.id.sequence)
                 if not self._atomic_sequences_by_key[key]:
                     del self._atomic_sequences_by_key[key]
-            self.failure_count += has_failed
 
     def _send_attempts(self, request: WriteRequest, locks: LockSet, deadline: float) -> WriteResponse:
         discover_nodes(self._cluster, deadline)
-        call = _WriteCall(self._cluster, self, request, deadline)
+        call = _WriteCall(self._cluster, self, request, locks, deadline)
         while True:
             # The sequence stays, so a renewed write keeps its order.
             request.id.base_revision = self.get_base_revision()
@@ -169,31 +174,34 @@ class Writer:
                 raise create_unknown_outcome(rejection)
             if response.outcome != WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
                 raise rejection
-            if locks.has_later_write and _get_atomic_keys(request):
+            if locks.has_later_barrier or (locks.has_later_write and _get_atomic_keys(request)):
                 raise create_unavailable(
                     f"base_revision {request.id.base_revision} is older than the retry history,"
-                    " and a later write of this client may have changed some of the keys"
+                    " and a later write of this client may have changed or tested some of the keys"
                 )
 
 
 class _WriteCall(Call[WriteResponse]):
     """Starts another attempt when a write has failed for which the cluster may defer this one."""
 
-    def __init__(self, cluster: Cluster, writer: Writer, request: WriteRequest, deadline: float) -> None:
+    def __init__(
+        self, cluster: Cluster, writer: Writer, request: WriteRequest, locks: LockSet, deadline: float
+    ) -> None:
         super().__init__(cluster, "Write", WriteResponse, deadline, is_change=True)
         self._writer = writer
         self._request = request
+        self._locks = locks
         self._failure_count = 0
 
     def _send_attempt(self, address: str, request: Message) -> WriteResponse:
         self._failure_count = self._writer.failure_count
-        self._request.previous_sequences[:] = self._writer.list_previous_sequences(self._request)
+        self._request.previous_sequences[:] = self._writer.list_previous_sequences(self._request, self._locks)
         return super()._send_attempt(address, self._request)
 
     def _check_progress(self, address: str, watchdog: Watchdog) -> None:
         super()._check_progress(address, watchdog)
         if self._failure_count != self._writer.failure_count and (
-            self._writer.list_previous_sequences(self._request) != self._request.previous_sequences
+            self._writer.list_previous_sequences(self._request, self._locks) != self._request.previous_sequences
         ):
             raise OutdatedRequestError
 
@@ -201,7 +209,7 @@ class _WriteCall(Call[WriteResponse]):
 def _create_locks(request: WriteRequest) -> LockSet:
     modes = dict.fromkeys(map(_get_key, request.changes), Mode.WRITE)
     is_single_update = len(request.changes) == len(request.conditions) == 1 and request.conditions[0].version != 0
-    update_mode = Mode.BLOCKING_COMPARE_AND_SET if is_single_update else Mode.EXCLUSIVE
+    update_mode = Mode.BLOCKING_COMPARE_AND_SET if is_single_update else Mode.UPDATE
     for key in {("evidence", condition.key) for condition in request.conditions}:
         modes[key] = update_mode if key in modes else Mode.TEST
     return LockSet(modes)

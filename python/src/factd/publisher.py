@@ -156,7 +156,7 @@ class _Sender:
         else:
             error = find_rejection(response)
         if error is None:
-            self._finish_value(value)
+            self._finish_value(value, has_failed=False)
             return
         if error.code != ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN:
             value.unresolved_attempt_count -= 1
@@ -176,13 +176,13 @@ class _Sender:
     def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
         if self._first_failure is None:
             self._first_failure = create_unknown_outcome(error) if value.unresolved_attempt_count else error
-        self._finish_value(value)
+        self._finish_value(value, has_failed=True)
 
-    def _finish_value(self, value: _PendingValue) -> None:
+    def _finish_value(self, value: _PendingValue, *, has_failed: bool) -> None:
         if self._latest_values.get(value.locks) is value:
             del self._latest_values[value.locks], self._oldest_sequences[value.locks]
             self._unsent_values.pop(value.locks, None)
-            self._writer.locks.release_locks(value.locks)
+            self._writer.release_write(value.locks, has_failed=has_failed)
             if self._newest_locks.get(value.key) is value.locks:
                 del self._newest_locks[value.key]
         elif value.locks in self._oldest_sequences:
@@ -220,7 +220,7 @@ class _Sender:
                 )
             elif value.unresolved_attempt_count == 0:
                 value.request.id.base_revision = self._writer.get_base_revision()
-            value.request.previous_sequences[:] = self._writer.list_previous_sequences(value.request)
+            value.request.previous_sequences[:] = self._writer.list_previous_sequences(value.request, value.locks)
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
         for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):

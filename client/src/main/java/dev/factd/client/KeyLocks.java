@@ -1,5 +1,7 @@
 package dev.factd.client;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.factd.protocol.KeyKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,29 +9,19 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the changes of one client in the order of their calls. A change requests a lock on each of
  * its keys when it is called, is sent once it has them all, and releases them when it finishes.
- * Each key grants its lock in the order of the requests, so there is no deadlock. Thread-safe.
+ * Writes share a lock, because the cluster orders them. Each key grants its lock in the order of
+ * the requests, so there is no deadlock. Thread-safe.
  */
 final class KeyLocks {
-  /** Changes with the same mode share a lock, except for {@link #EXCLUSIVE}. */
-  enum Mode {
-    /** A write changes the key without a condition on it. The cluster orders these writes. */
-    WRITE,
-
-    /** A write has a condition on the key, and does not change it. */
-    TEST,
-
-    /**
-     * A blocking compare-and-set of an existing record. Two of them are on different threads, and
-     * so have no order. Neither makes the cluster drop the other, whose condition fails instead.
-     */
-    BLOCKING_COMPARE_AND_SET,
-
+  private enum Mode {
+    SHARED,
     EXCLUSIVE
   }
 
@@ -108,23 +100,25 @@ final class KeyLocks {
 
   private final Map<Key, Lock> locksByKey = new HashMap<>();
 
-  synchronized LockSet requestLocks(Map<Key, Mode> modesByKey) {
-    LockSet set = new LockSet(modesByKey.size());
-    modesByKey.forEach(
-        (key, mode) -> {
-          Lock lock = locksByKey.computeIfAbsent(key, Lock::new);
-          set.locks.add(lock);
-          lock.request(set, mode);
-        });
+  LockSet requestSharedLocks(Set<Key> keys) {
+    return requestLocks(keys, Mode.SHARED);
+  }
+
+  LockSet requestExclusiveLocks(@Nullable KeyKind kind, List<String> names) {
+    return requestLocks(
+        names.stream().map(name -> new Key(kind, name)).collect(toSet()), Mode.EXCLUSIVE);
+  }
+
+  private synchronized LockSet requestLocks(Set<Key> keys, Mode mode) {
+    LockSet set = new LockSet(keys.size());
+    for (Key key : keys) {
+      Lock lock = locksByKey.computeIfAbsent(key, Lock::new);
+      set.locks.add(lock);
+      lock.request(set, mode);
+    }
     if (set.missingCount == 0) {
       set.acquisition.complete(null);
     }
     return set;
-  }
-
-  LockSet requestExclusiveLocks(@Nullable KeyKind kind, List<String> names) {
-    Map<Key, Mode> modesByKey = new HashMap<>();
-    names.forEach(name -> modesByKey.put(new Key(kind, name), Mode.EXCLUSIVE));
-    return requestLocks(modesByKey);
   }
 }

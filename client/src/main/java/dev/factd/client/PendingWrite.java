@@ -14,17 +14,38 @@ import org.jspecify.annotations.Nullable;
 
 /** One write. After submission, the I/O thread owns the mutable fields. */
 final class PendingWrite extends Call<WriteResponse> {
+  /** How a write uses a key. Two writes conflict unless both have one mode other than UPDATE. */
+  enum Mode {
+    /** It changes the key without a condition on it. The cluster keeps the highest sequence. */
+    CHANGE,
+
+    /** It has a condition on the key, and does not change it. */
+    TEST,
+
+    /**
+     * A blocking compare-and-set of an existing record. Two of them are on different threads, and
+     * so have no order. Neither makes the cluster drop the other, whose condition fails instead.
+     */
+    BLOCKING_COMPARE_AND_SET,
+
+    /** Any other write that tests and changes the key. */
+    UPDATE
+  }
+
   final List<String> keys;
+  final Map<KeyLocks.Key, Mode> modesByKey;
   final ImmutableSet<KeyLocks.Key> changedKeys;
   final ImmutableSet<String> conditionKeys;
   final int byteCount;
-  private final boolean isBlocking;
 
   /** Has its WriteId once it is registered. */
   WriteRequest request;
 
   /** 0 while the write is not registered in {@link WriteOverlaps}. */
   long sequence;
+
+  /** It conflicted with an unfinished write, so it follows all earlier writes of its keys. */
+  boolean isBarrier;
 
   /** Set before the first attempt. */
   @Nullable Batch<PendingWrite> batch;
@@ -35,7 +56,6 @@ final class PendingWrite extends Call<WriteResponse> {
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {
     super(isSheddable);
-    this.isBlocking = isBlocking;
     this.request = request.toBuilder().clearId().clearPreviousSequences().build();
     this.byteCount = this.request.getSerializedSize();
     this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
@@ -46,23 +66,21 @@ final class PendingWrite extends Call<WriteResponse> {
                 change -> new KeyLocks.Key(ChangeKeys.getKind(change), ChangeKeys.getKey(change))));
     this.conditionKeys =
         ImmutableSet.copyOf(Lists.transform(request.getConditionsList(), Condition::getKey));
+    this.modesByKey = computeModes(isBlocking);
   }
 
-  Map<KeyLocks.Key, KeyLocks.Mode> getLockModes() {
-    Map<KeyLocks.Key, KeyLocks.Mode> modes = new HashMap<>();
-    changedKeys.forEach(key -> modes.put(key, KeyLocks.Mode.WRITE));
+  private Map<KeyLocks.Key, Mode> computeModes(boolean isBlocking) {
+    Map<KeyLocks.Key, Mode> modes = new HashMap<>();
+    changedKeys.forEach(key -> modes.put(key, Mode.CHANGE));
     boolean isSingleUpdate =
         keys.size() == 1
             && request.getConditionsCount() == 1
             && request.getConditions(0).getVersion() != 0;
-    KeyLocks.Mode updateMode =
-        isBlocking && isSingleUpdate
-            ? KeyLocks.Mode.BLOCKING_COMPARE_AND_SET
-            : KeyLocks.Mode.EXCLUSIVE;
+    Mode updateMode = isBlocking && isSingleUpdate ? Mode.BLOCKING_COMPARE_AND_SET : Mode.UPDATE;
     for (String key : conditionKeys) {
       modes.merge(
           new KeyLocks.Key(KeyKind.KEY_KIND_EVIDENCE, key),
-          KeyLocks.Mode.TEST,
+          Mode.TEST,
           (changeMode, testMode) -> updateMode);
     }
     return modes;

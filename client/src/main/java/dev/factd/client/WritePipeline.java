@@ -64,7 +64,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
-    write.locks = locks.requestLocks(write.getLockModes());
+    write.locks = locks.requestSharedLocks(write.changedKeys);
     if (pendingBytes.addAndGet(write.byteCount) > MAX_PENDING_BYTES) {
       write.releaseLocks();
       write.completeExceptionally(
@@ -83,7 +83,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
    * deduplication of an applied attempt, or overtake a later write.
    */
   boolean renewId(PendingWrite write) {
-    if (write.sequence == 0 || write.mayBeApplied() || overlaps.hasLaterWrite(write)) {
+    if (write.sequence == 0
+        || write.mayBeApplied()
+        || overlaps.hasLaterWrite(write)
+        || predecessors.hasLaterBarrier(write)) {
       return false;
     }
     unregisterWrite(write, false);

@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A change waits for the earlier changes of its keys. To see that one was not sent, a test makes a
- * later call for another key, which must arrive first.
+ * A change waits for the earlier changes of its keys, or names them to the cluster. To see that one
+ * was not sent, a test makes a later call for another key, which must arrive first.
  */
 class ChangeOrderTest extends ClientTestBase {
   private static final ByteString VALUE = ByteString.copyFromUtf8("value");
@@ -56,9 +56,9 @@ class ChangeOrderTest extends ClientTestBase {
     return cluster.writes.takeExchange().request().getRequests(0).getPreviousSequencesList();
   }
 
-  /** The cluster orders such writes, so they need not wait for each other's holds here. */
+  /** conformance/test_sdk.py checks that such writes share a hold on a real cluster. */
   @Test
-  void waitingWritesWithDifferentKeysShareAHold() throws Exception {
+  void writeNamesTheLastAtomicWriteOfEachKey() throws Exception {
     var unused = async.putAll(Map.of("rate", VALUE, "first", VALUE));
     assertThat(takePreviousSequences()).isEmpty();
     unused = async.putAll(Map.of("rate", VALUE, "second", VALUE));
@@ -72,38 +72,28 @@ class ChangeOrderTest extends ClientTestBase {
   }
 
   @Test
-  void writeWaitsForACompareAndSetThatWaitsItself() throws Exception {
+  void writeFollowsACompareAndSetThatFollowsAnother() throws Exception {
     var unused = async.put("key", VALUE);
-    var put = cluster.writes.takeExchange();
+    assertThat(takePreviousSequences()).isEmpty();
     unused = async.compareAndSet("key", 0, VALUE);
+    assertThat(takePreviousSequences()).containsExactly(1L);
     unused = async.delete("key");
-    assertNoWriteWasSent();
-
-    applyWrites(put);
-    var compareAndSet = cluster.writes.takeExchange();
-    assertThat(compareAndSet.request().getRequests(0).getConditionsList()).hasSize(1);
-    assertNoWriteWasSent();
-
-    applyWrites(compareAndSet);
-    assertThat(takeChange().getDeleteEvidence()).isEqualTo("key");
+    assertThat(takePreviousSequences()).containsExactly(2L);
   }
 
   @Test
   void keyThatIsOnlyTestedKeepsItsOrder() throws Exception {
     var unused = async.put("lock", VALUE);
-    var put = cluster.writes.takeExchange();
+    assertThat(takePreviousSequences()).isEmpty();
     unused =
         async.write(
             WriteRequest.newBuilder()
                 .addConditions(Condition.newBuilder().setKey("lock"))
                 .addChanges(Change.newBuilder().setDeleteEvidence("owner"))
                 .build());
+    assertThat(takePreviousSequences()).containsExactly(1L);
     unused = client.createPublisher().publish("lock", VALUE);
-    assertNoWriteWasSent();
-
-    applyWrites(put);
-    assertThat(takeChange().getDeleteEvidence()).isEqualTo("owner");
-    assertNoWriteWasSent();
+    assertThat(takePreviousSequences()).containsExactly(2L);
   }
 
   @Test
@@ -124,16 +114,14 @@ class ChangeOrderTest extends ClientTestBase {
   }
 
   @Test
-  void asynchronousCompareAndSetWaitsForAnother() throws Exception {
+  void asynchronousCompareAndSetFollowsAnother() throws Exception {
     var unused = async.compareAndSet("key", 5, VALUE);
-    cluster.writes.takeExchange();
-    var second = client.withTimeout(Duration.ofSeconds(1)).async().compareAndSet("key", 5, VALUE);
-
-    assertThatThrownBy(second::join).hasCauseInstanceOf(RetryableException.class);
-    assertNoWriteWasSent();
+    assertThat(takePreviousSequences()).isEmpty();
+    unused = async.compareAndSet("key", 5, VALUE);
+    assertThat(takePreviousSequences()).containsExactly(1L);
   }
 
-  /** Otherwise the holds of a contended key would add up. */
+  /** They are on different threads, so the failure of one must not affect the other. */
   @Test
   void blockingCompareAndSetDoesNotWaitForAnother() throws Exception {
     for (int sequence = 1; sequence <= 2; sequence++) {
@@ -142,8 +130,9 @@ class ChangeOrderTest extends ClientTestBase {
               () -> client.withTimeout(Duration.ofHours(1)).compareAndSet("key", 5, VALUE),
               task -> new Thread(task).start());
 
-      assertThat(cluster.writes.takeExchange().request().getRequests(0).getId().getSequence())
-          .isEqualTo(sequence);
+      WriteRequest request = cluster.writes.takeExchange().request().getRequests(0);
+      assertThat(request.getId().getSequence()).isEqualTo(sequence);
+      assertThat(request.getPreviousSequencesList()).isEmpty();
     }
   }
 

@@ -223,13 +223,13 @@ class WriteTest extends ClientTestBase {
     var unused = client.put("key", VALUE);
     var put = cluster.writes.takeExchange();
     unused = client.compareAndSet("key", 0, VALUE);
+    WriteRequest compareAndSet = cluster.writes.takeExchange().request().getRequests(0);
     respond(put, createError(ErrorCode.ERROR_CODE_UNAVAILABLE));
 
     var retry = cluster.writes.takeExchange();
     assertThat(retry.request().getRequestsList()).isEqualTo(put.request().getRequestsList());
-    respond(retry, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
-    assertThat(cluster.writes.takeExchange().request().getRequests(0).getConditionsList())
-        .hasSize(1);
+    assertThat(compareAndSet.getPreviousSequencesList())
+        .containsExactly(getId(retry).getSequence());
   }
 
   @Test

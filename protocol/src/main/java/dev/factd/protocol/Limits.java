@@ -18,6 +18,7 @@ public final class Limits {
 
   public static final int MAX_WAIT_MILLIS = 300_000;
   public static final int MAX_SUBSCRIPTION_COUNT = 1024;
+  public static final int MAX_PREVIOUS_SEQUENCE_COUNT = 262_144;
   public static final int MAX_HOLD_POLICY_COUNT = 1024;
   public static final int MAX_HOLD_MILLIS = 16_000;
 

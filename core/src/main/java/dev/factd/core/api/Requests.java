@@ -114,7 +114,7 @@ public final class Requests {
 
   private static void checkPreviousSequences(WriteRequest request) {
     int count = request.getPreviousSequencesCount();
-    checkLimit("the number of previous_sequences", count, request.getChangesCount());
+    checkLimit("the number of previous_sequences", count, Limits.MAX_PREVIOUS_SEQUENCE_COUNT);
     for (int index = 0; index < count; index++) {
       require(
           Long.compareUnsigned(request.getPreviousSequences(index), request.getId().getSequence())

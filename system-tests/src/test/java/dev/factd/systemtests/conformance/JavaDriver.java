@@ -28,6 +28,8 @@ import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
 import java.io.BufferedReader;
@@ -36,6 +38,8 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +87,23 @@ public final class JavaDriver {
     System.exit(0);
   }
 
-  private Object runQuery(JsonNode call) throws InterruptedException {
+  private List<?> writeInOrder(JsonNode requests) throws IOException {
+    List<CompletableFuture<WriteResponse>> futures = new ArrayList<>();
+    for (JsonNode request : requests) {
+      futures.add(
+          client.async().write(WriteRequest.parseFrom(HexFormat.of().parseHex(request.asText()))));
+    }
+    return futures.stream()
+        .map(CompletableFuture::join)
+        .map(
+            response ->
+                List.of(
+                    response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED,
+                    response.getRevision()))
+        .toList();
+  }
+
+  private Object runQuery(JsonNode call) throws IOException, InterruptedException {
     String name = call.path(1).asText();
     return switch (call.path(0).asText()) {
       case "put" -> client.put(name, toBytes(call.path(2))).getRevision();
@@ -120,6 +140,7 @@ public final class JavaDriver {
           client.async().compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).isDone();
       case "start_put_all" ->
           client.async().putAll(Maps.toMap(toKeys(call.path(1)), _ -> ByteString.EMPTY)).isDone();
+      case "write_in_order" -> writeInOrder(call.path(1));
       case "start_delete_fact" -> client.async().deleteFact(name).isDone();
       case "publish_value" ->
           client.createPublisher().publish(name, toBytes(call.path(2))).isDone();
