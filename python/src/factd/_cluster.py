@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 from weakref import WeakSet, ref
@@ -42,9 +42,11 @@ class Cluster:
             ClientOptions(options) if isinstance(options, str) else options or ClientOptions.from_environment()
         )
         self.topology = Topology()
-        self.identity = ClusterIdentity()
-        # Reentrant, because a signal handler may close the client.
+        # It also guards the identity and the connections.
         self._lock = threading.RLock()
+        # The locks of the client that its caller's thread can hold, and that closing needs.
+        self.client_locks = [self._lock]
+        self.identity = ClusterIdentity(self._lock)
         self._closed = threading.Event()
         self._connections_by_address: dict[str, Connection] = {}
         # Includes the replaced connections that still have calls.
@@ -65,6 +67,10 @@ class Cluster:
             connection.start_closing()
         for connection in connections:
             connection.closed.wait(deadline - time.monotonic())
+
+    def create_lock(self) -> threading.RLock:
+        self.client_locks.append(lock := threading.RLock())
+        return lock
 
     def check_is_open(self) -> None:
         if self._closed.is_set():
@@ -149,7 +155,8 @@ class Cluster:
     ) -> "Attempt[Response]":
         """Start a call on a connection, or on the current connection of an address. Close the result."""
         payload = request.SerializeToString()
-        with self._acquire_connection(route) as connection:
+        with self._lock:
+            connection = self._acquire_connection(route)
             stub = connection.channel.unary_unary(SERVICE_PATH + method)
             future = stub.future(payload, timeout=timeout_s, metadata=self._create_headers(connection, node_id))
         return Attempt(self, connection, future, response_type)
@@ -158,7 +165,8 @@ class Cluster:
         self, address: str, method: str, requests: Iterator[bytes], node_id: int | None
     ) -> tuple[Connection, grpc.Call]:
         """Return a connection, which the caller must release, and an iterator over the serialized responses."""
-        with self._acquire_connection(address) as connection:
+        with self._lock:
+            connection = self._acquire_connection(address)
             stub = connection.channel.stream_stream(SERVICE_PATH + method)
             return connection, stub(requests, metadata=self._create_headers(connection, node_id))
 
@@ -209,23 +217,16 @@ class Cluster:
             headers.append(("factd-node-id", str(node_id)))
         return headers
 
-    @contextmanager
-    def _acquire_connection(self, route: str | Connection) -> Iterator[Connection]:
-        """Add a reference for the call that the block starts."""
-        with self._lock:
-            self.check_is_open()
-            if isinstance(route, str):
-                if route not in self._connections_by_address:
-                    self._connections_by_address[route] = Connection(route, self._ca_certificates)
-                    self._all_connections.add(self._connections_by_address[route])
-                route = self._connections_by_address[route]
-            route.add_reference()
-            try:
-                yield route
-            except ValueError:
-                # gRPC raises this if a signal handler has closed the channel meanwhile.
-                self.check_is_open()
-                raise
+    def _acquire_connection(self, route: str | Connection) -> Connection:
+        """Add a reference for a call. Keep the lock until it has started, or gRPC may meet a closed channel."""
+        self.check_is_open()
+        if isinstance(route, str):
+            if route not in self._connections_by_address:
+                self._connections_by_address[route] = Connection(route, self._ca_certificates, self._lock)
+                self._all_connections.add(self._connections_by_address[route])
+            route = self._connections_by_address[route]
+        route.add_reference()
+        return route
 
     def _read_ca_file(self) -> bytes | None:
         return None if self.options.ca_file is None else Path(self.options.ca_file).read_bytes()

@@ -28,7 +28,7 @@ _EPOCH_HEADER = "factd-recovery-epoch"
 class Connection:
     """A channel that closes when its last reference is released. The creator has the first. Thread-safe."""
 
-    def __init__(self, address: str, ca_certificates: bytes | None) -> None:
+    def __init__(self, address: str, ca_certificates: bytes | None, lock: threading.RLock) -> None:
         self.address = address
         # Until then, a failed call does not replace a connection to a load balancer.
         self.min_reconnect_time = time.monotonic() + _MIN_CONNECTION_AGE_S
@@ -40,7 +40,7 @@ class Connection:
         else:
             credentials = grpc.ssl_channel_credentials(ca_certificates)
             self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        self._lock = threading.RLock()
+        self._lock = lock
         self._reference_count = 1
 
     def add_reference(self) -> None:
@@ -68,11 +68,11 @@ class Connection:
 class ClusterIdentity:
     """Binds a client to the first cluster that answers, and to the newest recovery epoch that it has seen."""
 
-    def __init__(self) -> None:
+    def __init__(self, lock: threading.RLock) -> None:
         self.cluster_uid = 0
         self.restore_revision = 0
         self._recovery_epoch = 0
-        self._lock = threading.Lock()
+        self._lock = lock
 
     def check_cluster_uid(self, address: str, cluster_uid: int, restore_revision: int) -> None:
         with self._lock:

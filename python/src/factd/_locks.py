@@ -46,14 +46,15 @@ class LockSet:
 class KeyLocks:
     """Each key grants its lock in the order of the requests, so there is no deadlock. Thread-safe."""
 
-    def __init__(self) -> None:
-        self._condition = threading.Condition()
+    def __init__(self, lock: threading.RLock) -> None:
+        self._lock = lock
+        self._condition = threading.Condition(lock)
         # The holders of each key, and then its waiters.
         self._queues: dict[Key, list[LockSet]] = {}
 
     def request_locks(self, locks: LockSet, reusable_locks: LockSet | None = None) -> LockSet:
         """Return `locks`, or else the equivalent `reusable_locks` if no barrier has followed them."""
-        with self._condition:
+        with self._lock:
             locks.is_barrier = any(
                 mode in (Mode.UPDATE, Mode.EXCLUSIVE) or earlier.modes[key] is not mode
                 for key, mode in locks.modes.items()
@@ -74,7 +75,7 @@ class KeyLocks:
             return locks
 
     def is_acquired(self, locks: LockSet) -> bool:
-        with self._condition:
+        with self._lock:
             return not locks.is_barrier or not any(
                 Mode.EXCLUSIVE in (mode, earlier.modes[key])
                 for key, mode in locks.modes.items()
@@ -84,7 +85,7 @@ class KeyLocks:
     def list_previous_sequences(self, locks: LockSet) -> set[int]:
         """Return the writes that a barrier names. The cluster admits a named barrier only after its own."""
         sequences = set()
-        with self._condition:
+        with self._lock:
             for key in locks.modes if locks.is_barrier else ():
                 for earlier in reversed(self._list_earlier_locks(key, locks)):
                     sequences.add(earlier.sequence)
@@ -93,7 +94,7 @@ class KeyLocks:
         return sequences
 
     def wait_for_locks(self, locks: LockSet, deadline: float) -> None:
-        with self._condition:
+        with self._lock:
             if not self._condition.wait_for(lambda: self.is_acquired(locks), deadline - time.monotonic()):
                 raise create_unavailable(
                     "timed out; the call waited for an earlier change of this client to the same key"
@@ -101,7 +102,7 @@ class KeyLocks:
 
     def release_locks(self, locks: LockSet) -> None:
         """Release the locks, or withdraw their requests. Call it once."""
-        with self._condition:
+        with self._lock:
             for key in locks.modes:
                 self._queues[key].remove(locks)
                 if not self._queues[key]:

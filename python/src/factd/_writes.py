@@ -1,7 +1,6 @@
 """Write ids, with which the cluster applies a retried write once, and never over a later one."""
 
 import secrets
-import threading
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -12,6 +11,7 @@ from google.protobuf.message import Message
 from factd._calls import Call, OutdatedRequestError, discover_nodes
 from factd._cluster import Cluster
 from factd._locks import Key, KeyLocks, LockSet, Mode
+from factd._signals import check_is_not_held
 from factd._watchdog import Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
@@ -34,10 +34,11 @@ class Writer:
     """Sends the writes of one client. Thread-safe."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.locks = KeyLocks()
+        # It also guards `locks`.
+        self._lock = cluster.create_lock()
+        self.locks = KeyLocks(self._lock)
         self.failure_count = 0
         self._cluster = cluster
-        self._lock = threading.Lock()
         self._client_id = secrets.randbits(64) | 1
         self._last_sequence = 0
         self._known_revision = 0
@@ -51,6 +52,7 @@ class Writer:
 
     def register_write(self, request: WriteRequest, reusable_locks: LockSet | None = None) -> LockSet:
         """Set the id of `request`, and request its locks, so that sequences and locks have the same order."""
+        check_is_not_held(self._lock)
         locks = _create_locks(request)
         with self._lock:
             self._last_sequence += 1

@@ -10,6 +10,7 @@ from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
 from factd._limits import check_value, split_into_batches
 from factd._lookups import look_up_batch
+from factd._signals import run_close
 from factd._writes import Writer
 from factd.consumer import NoticeConsumer
 from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
@@ -77,7 +78,13 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the client's consumers and publishers, and then its connections."""
+        """Close the client's consumers and publishers, and then its connections.
+
+        In a signal handler, that may finish after the call has returned, but before the interpreter exits.
+        """
+        run_close(self._close_now, self._cluster.client_locks)
+
+    def _close_now(self) -> None:
         with ExitStack() as stack:
             stack.callback(self._cluster.close)
             for child in self._children:

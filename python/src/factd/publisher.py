@@ -9,6 +9,7 @@ from itertools import islice
 from factd._cluster import Cluster
 from factd._limits import check_key, check_value, split_into_batches
 from factd._locks import LockSet
+from factd._signals import check_is_not_held, run_close
 from factd._streams import Stream, StreamSet, start_thread
 from factd._writes import Writer, find_rejection
 from factd.errors import FactdError, PermanentError, RetryableError, create_error, create_unknown_outcome
@@ -44,6 +45,7 @@ class Publisher:
     def __init__(self, cluster: Cluster, writer: Writer) -> None:
         self._sender = _Sender(cluster, writer)
         self._streams = StreamSet(cluster, "StreamWrites", self._sender, to_every_node=False)
+        self._locks = cluster.client_locks
 
     def publish(self, key: str, value: bytes) -> None:
         """Queue a value. This never blocks."""
@@ -53,14 +55,18 @@ class Publisher:
 
     def flush(self) -> None:
         """Wait for every value published so far, then raise the first failure since the last flush."""
+        check_is_not_held(*self._locks)
         self._sender.flush()
 
     def close(self) -> None:
-        """Refuse further values, flush, and stop."""
+        """Refuse further values, flush, and stop. In a signal handler, that may finish after the call has returned."""
+        run_close(self._flush_and_stop, self._locks)
+
+    def _flush_and_stop(self) -> None:
         error = PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
         self._sender.refuse_values(error)
         try:
-            self.flush()
+            self._sender.flush()
         finally:
             self._sender.on_permanent_error(error)
             self._streams.close()
@@ -75,7 +81,8 @@ class _Sender:
     def __init__(self, cluster: Cluster, writer: Writer) -> None:
         self._cluster = cluster
         self._writer = writer
-        self._condition = threading.Condition()
+        self._lock = cluster.create_lock()
+        self._condition = threading.Condition(self._lock)
         self._newest_locks: dict[str, LockSet] = {}
         self._latest_values: dict[LockSet, _PendingValue] = {}
         # For each key of _latest_values, the sequence of its oldest value that no outcome covers.
@@ -91,7 +98,7 @@ class _Sender:
         start_thread("publisher", self._run_timers)
 
     def add_value(self, key: str, value: bytes) -> None:
-        with self._condition:
+        with self._lock:
             if error := self._stop_error or self._refusal:
                 raise error
             if key not in self._newest_locks and len(self._latest_values) >= _MAX_PENDING_COUNT:
@@ -106,11 +113,13 @@ class _Sender:
                 self._condition.notify_all()
 
     def refuse_values(self, error: PermanentError) -> None:
-        with self._condition:
+        with self._lock:
             self._refusal = error
 
     def flush(self) -> None:
-        with self._condition:
+        with self._lock:
+            # An exception from a signal handler may have ended add_value before it woke the timer thread.
+            self._condition.notify_all()
             for value in list(self._latest_values.values()):
                 while self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
                     # A key that is published continuously has a new deadline with each value.
@@ -122,17 +131,17 @@ class _Sender:
             raise failure
 
     def on_open(self, stream: Stream) -> None:
-        with self._condition:
+        with self._lock:
             self._stream = stream
             self._unsent_values = dict(self._latest_values)
 
     def on_end(self, stream: Stream) -> None:
-        with self._condition:
+        with self._lock:
             self._stream = None
             self._sent_values.clear()
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
-        with self._condition:
+        with self._lock:
             for response in WriteResponses.FromString(payload).responses:
                 self._writer.record_revision(response.revision)
                 if value := self._sent_values.pop(response.sequence, None):
@@ -140,7 +149,7 @@ class _Sender:
             self._condition.notify_all()
 
     def on_permanent_error(self, error: PermanentError) -> None:
-        with self._condition:
+        with self._lock:
             self._stop_error = self._stop_error or error
             for value in list(self._latest_values.values()):
                 self._fail_value(value, error)
@@ -193,7 +202,7 @@ class _Sender:
     def _run_timers(self) -> None:
         expiry_check_time = 0.0
         while not self._stop_error:
-            with self._condition:
+            with self._lock:
                 self._condition.wait_for(lambda: self._latest_values or self._stop_error)
                 now = time.monotonic()
                 if now >= expiry_check_time:
