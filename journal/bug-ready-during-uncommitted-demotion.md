@@ -1,15 +1,14 @@
-# A node was ready while its demotion was appended but not committed (open)
+# A node was ready while its demotion was appended but not committed
 
 **Found by** an independent tester (a model), with slow syncs and a paused root leader.
 
 **Symptom.** All three nodes reported that they were ready. After one further failure, the root group had no leader until that node returned.
 
 **Cause.** A leader's heartbeat listed only the committed voters. A node that returned while its demotion waited for a slow sync found itself among them. But a configuration applies
-once it is appended, so the group already needed both other nodes. Shards have the same fault.
+once it is appended, so the group already needed both other nodes. Shards had the same fault.
 
-**Why it is open.** In a fix, the heartbeat also lists the committed voters that the log's latest configuration omits. It passed the raft, consensus and simulation tests, but no run
-of `VerifyTest` on it has finished.
+**Fix.** The heartbeat also lists the committed voters that the log's latest configuration omits (`ConsensusGroup.listOutgoingVoters`). Such a node is not ready until it is promoted again.
 
-**Workaround.** After a node returns while syncs are slow, wait several seconds after `/readyz` before you stop another. With 6 s, 9 of 9 failovers succeeded.
+**Cost.** One field in the heartbeat, which is empty outside a change of voters. Each replica reads its configuration once more in each tick of 50 ms.
 
-**Test.** `DemotionTest.nodeIsNotReadyWhileItsDemotionIsUncommitted`, an expected failure.
+**Tests.** `DemotionTest.nodeIsNotReadyWhileItsDemotionIsUncommitted`, `MembershipTest.leaderListsAVoterAsOutgoingUntilItsDemotionCommits`.

@@ -47,6 +47,12 @@ public interface ConsensusGroup {
    */
   void changeMembers(Members target);
 
+  /**
+   * Returns the voters, as last reported through {@link StateMachine#onMembersChange}, that the
+   * latest configuration in the log omits. That configuration applies before it is committed.
+   */
+  List<Integer> listOutgoingVoters();
+
   /** Stops the replica and keeps its data. The state machine gets no further calls. */
   void close();
 

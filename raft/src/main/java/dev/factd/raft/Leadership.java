@@ -49,6 +49,9 @@ final class Leadership {
   private volatile long lastLargeEntryIndex;
   private volatile long announcedIndex;
 
+  /** Cached, because the lock of {@code node} may be held during a sync. */
+  private volatile List<Integer> outgoingVoters = List.of();
+
   // Guarded by this. The queued payloads all belong to openTerm.
   private long openTerm = NO_TERM;
   private List<byte[]> queuedPayloads = new ArrayList<>();
@@ -197,6 +200,20 @@ final class Leadership {
       node.promoteLearner(Peers.toPeerId(promotedId.get()));
     } else if (!next.equals(current)) {
       node.changePeers(Peers.toConfiguration(next), status -> {});
+    }
+    updateOutgoingVoters();
+  }
+
+  /** See {@link ConsensusGroup#listOutgoingVoters}. Any thread may call it. */
+  List<Integer> getOutgoingVoters() {
+    return outgoingVoters;
+  }
+
+  /** Followers call it too, because a new leader may inherit an uncommitted configuration. */
+  void updateOutgoingVoters() {
+    Members reported = delivery.getReportedMembers();
+    if (reported != null) {
+      outgoingVoters = Peers.toMembership(node.readConfiguration()).listOmittedVoters(reported);
     }
   }
 }

@@ -212,6 +212,12 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   @Override
+  public List<Integer> listOutgoingVoters() {
+    Replica openReplica = replica;
+    return openReplica == null ? List.of() : openReplica.getLeadership().getOutgoingVoters();
+  }
+
+  @Override
   @SuppressWarnings("FutureReturnValueIgnored") // close and openGroup wait for it.
   public void close() {
     var _ = stop(false);

@@ -239,6 +239,7 @@ final class Replica {
     ReplicatorMonitor.resumeStalledReplicators(node);
 
     leadership.learners.onTick();
+    leadership.updateOutgoingVoters();
     rejoin.onTick();
     elections.onTick();
     snapshotter.saveEarlyIfDue(node);

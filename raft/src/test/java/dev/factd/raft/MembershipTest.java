@@ -9,12 +9,14 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,39 @@ class MembershipTest {
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
       assertThat(cluster.getState(2).reportedMembers).last().isEqualTo(target);
+    }
+  }
+
+  @Test
+  void leaderListsAVoterAsOutgoingUntilItsDemotionCommits() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      FrameHolder frames = new FrameHolder();
+      cluster.frameInterceptor = frames;
+      cluster.startVoters();
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+      List<ConsensusGroup> groups =
+          Stream.of(0, 1, 2).map(id -> cluster.getNode(id).group()).toList();
+      assertThat(groups).allMatch(group -> group.listOutgoingVoters().isEmpty());
+      frames.holdFrames(
+          frame ->
+              frame.getMessage() instanceof AppendEntriesRequest request
+                  && request.getEntriesList().stream()
+                      .anyMatch(entry -> entry.getOldPeersCount() > 0));
+      Members target = new Members(List.of(0, 1), List.of(2));
+
+      await()
+          .until(
+              () -> {
+                groups.forEach(group -> group.changeMembers(target));
+                return groups.stream()
+                    .anyMatch(group -> group.listOutgoingVoters().equals(List.of(2)));
+              });
+      assertThat(cluster.getState(0).reportedMembers.getLast().voters()).containsExactly(0, 1, 2);
+
+      frames.releaseFrames();
+      cluster.changeMembers(target);
+      await().until(() -> groups.get(cluster.waitForLeader()).listOutgoingVoters().isEmpty());
     }
   }
 

@@ -28,6 +28,11 @@ public record Membership(Members members, List<Integer> previousVoters) {
     return voters;
   }
 
+  /** Returns the voters of {@code earlier} that have no vote once this configuration is final. */
+  public List<Integer> listOmittedVoters(Members earlier) {
+    return earlier.voters().stream().filter(id -> !members.voters().contains(id)).toList();
+  }
+
   /** Returns the members in effect: until a change of voters ends, a joining voter is a learner. */
   public Members getEffectiveMembers() {
     if (previousVoters.isEmpty()) {

@@ -88,9 +88,12 @@ final class VoterStatus {
         && leadership.getVotersList().containsAll(Layouts.listDestinations(placement));
   }
 
-  /** An election neither confirms a vote nor ends it. */
+  /** An election neither confirms a vote nor ends it. A demotion ends it once it is appended. */
   private boolean isVoter(int groupId) {
     Leadership leadership = directory.getLeadership(groupId);
-    return leadership == null ? isConfirmed : leadership.getVotersList().contains(nodeId);
+    return leadership == null
+        ? isConfirmed
+        : leadership.getVotersList().contains(nodeId)
+            && !leadership.getOutgoingVotersList().contains(nodeId);
   }
 }

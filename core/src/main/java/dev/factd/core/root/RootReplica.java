@@ -188,7 +188,11 @@ public final class RootReplica implements StateMachine {
   public @Nullable Leadership getLeadership() {
     return leader == null
         ? null
-        : Leadership.newBuilder().setTerm(leader.term).addAllVoters(members.voters()).build();
+        : Leadership.newBuilder()
+            .setTerm(leader.term)
+            .addAllVoters(members.voters())
+            .addAllOutgoingVoters(getGroup().listOutgoingVoters())
+            .build();
   }
 
   /** Completes {@code future} when the write is stable. {@code request} must have an id. */

@@ -156,6 +156,8 @@ public final class ShardReplica implements StateMachine {
         : Leadership.newBuilder()
             .setGroupId(LeaderDirectory.getGroupId(shard))
             .setTerm(term + split.termOffset())
+            // Read before the voters, so that a demotion that commits in between is not missed.
+            .addAllOutgoingVoters(getGroup().listOutgoingVoters())
             .addAllVoters(members.members().voters())
             .setSweptRevision(sweptRevision)
             .setSplitShardCount(split.map().shardCount())

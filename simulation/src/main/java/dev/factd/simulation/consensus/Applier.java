@@ -14,6 +14,7 @@ import dev.factd.simulation.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one replica's calls to its state machine: in order, possibly late, with snapshots. */
 final class Applier {
@@ -25,6 +26,7 @@ final class Applier {
   private final DelayQueue calls;
   private LogPosition position = LogPosition.EMPTY;
   private Members members;
+  private @Nullable Members reportedMembers;
   private int unreportedMembersCount;
   private boolean isCapturing;
   private boolean isCaughtUpQueued;
@@ -55,6 +57,10 @@ final class Applier {
 
   boolean hasCaughtUp() {
     return hasCaughtUp;
+  }
+
+  @Nullable Members getReportedMembers() {
+    return reportedMembers;
   }
 
   boolean hasReportedMembers(Members expected) {
@@ -157,6 +163,7 @@ final class Applier {
     queueCall(
         () -> {
           unreportedMembersCount--;
+          reportedMembers = next;
           stateMachine.onMembersChange(committed);
         });
   }

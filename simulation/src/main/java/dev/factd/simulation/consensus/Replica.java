@@ -195,6 +195,12 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public List<Integer> listOutgoingVoters() {
+    Members reported = applier.getReportedMembers();
+    return reported == null ? List.of() : log.getLastMembership().listOmittedVoters(reported);
+  }
+
+  @Override
   public void close() {
     if (!isClosed) {
       isClosed = true;

@@ -16,6 +16,8 @@ import dev.factd.simulation.consensus.Replica;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts while one of three nodes is down. */
@@ -111,31 +113,28 @@ class DemotionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "readiness considers the committed voters, and not the log's latest configuration",
-      withExceptions = OpenBugException.class)
-  void nodeIsNotReadyWhileItsDemotionIsUncommitted() {
+  @ParameterizedTest
+  @ValueSource(ints = {ROOT_GROUP, SHARD_GROUP})
+  void nodeIsNotReadyWhileItsDemotionIsUncommitted(int groupId) {
     try (TestCluster context = new TestCluster(1)) {
       List.of(0, 1, 2).forEach(context::waitUntilReady);
-      context.electLeader(ROOT_GROUP, 0);
+      context.electLeader(groupId, 0);
       context.runFor(1_000);
-      Replica leader = context.getReplica(0, ROOT_GROUP);
+      Replica leader = context.getReplica(0, groupId);
       context.cluster.getNode(2).getProcess().pause(8 * SECOND);
       // The demotion needs node 1, whose acknowledgement is delayed as by a slow sync.
       context.network.holdMessages(
           (senderId, receiverId, channel) ->
-              channel == ROOT_GROUP
+              channel == groupId
                   && senderId == 1
                   && !leader.getMembership().previousVoters().isEmpty());
       context.runFor(11_500);
       assertThat(leader.getMembership().members().voters()).containsExactly(0, 1);
       assertVoters(context, 0, 1, 2);
 
-      NodeStatus status = getStatus(context, 2);
-      context.network.releaseMessages();
+      assertThat(getStatus(context, 2).getIsReady()).isFalse();
 
-      assertBugIsFixed(() -> assertThat(status.getIsReady()).isFalse());
+      context.network.releaseMessages();
       context.waitUntilReady(2);
       assertThat(leader.getMembership().members().voters()).containsExactly(0, 1, 2);
       assertVoters(context, 0, 1, 2);
