@@ -2,12 +2,16 @@ package dev.factd.raft;
 
 import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
+import static dev.factd.raft.TestCluster.remainsTrue;
+import static dev.factd.testsupport.HostStalls.repeatAfterStall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
+import dev.factd.testsupport.HostStallMonitor;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,13 +75,32 @@ class ReplicationTest {
   void appliesBurstLargerThanEveryQueueWithoutGap() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.startVoters();
-      int leader = cluster.waitForLeader();
-      for (int index = 0; index < 50_000; index++) {
-        cluster.appendValue(leader, cluster.getLeaderTerm(leader), Integer.toString(index));
-        cluster.committedValues.add(Integer.toString(index));
+      List<String> values = IntStream.range(0, 50_000).mapToObj(Integer::toString).toList();
+      // A host stall may end the term. Its successor appends the values that were not committed.
+      boolean isCommitted = false;
+      while (!isCommitted) {
+        isCommitted = appendMissingValues(cluster, values);
       }
+      cluster.committedValues.addAll(values);
       cluster.waitForConvergence();
     }
+  }
+
+  /** Returns whether all of {@code values} were applied before the leader's term ended. */
+  private static boolean appendMissingValues(TestCluster cluster, List<String> values) {
+    int leaderId = cluster.waitForLeader();
+    long term = cluster.getLeaderTerm(leaderId);
+    RecordingStateMachine state = cluster.getState(leaderId);
+    values
+        .subList(state.getValues().size(), values.size())
+        .forEach(value -> cluster.appendValue(leaderId, term, value));
+    await()
+        .until(
+            () ->
+                state.getValues().size() >= values.size()
+                    || !state.isLeader
+                    || cluster.getLeaderTerm(leaderId) != term);
+    return state.getValues().size() >= values.size();
   }
 
   @Test
@@ -144,19 +169,11 @@ class ReplicationTest {
   void failedTransferEndsTheTermAndRejectsItsAppends() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.startVoters();
-      cluster.moveLeadership(0);
-      cluster.waitForConvergence();
-      long oldTerm = cluster.getLeaderTerm(0);
       FrameHolder frames = new FrameHolder();
-      frames.holdFrames(frame -> frame.getMessage() instanceof TimeoutNowRequest);
       cluster.frameInterceptor = frames;
-      // A transfer starts only once the leader knows that its target has caught up.
-      await()
-          .until(
-              () -> {
-                cluster.getNode(0).group().transferLeadership(List.of(2));
-                return !cluster.getState(0).isLeader || cluster.getLeaderTerm(0) > oldTerm;
-              });
+      long oldTerm = startUnansweredTransfer(cluster, frames);
+      cluster.isolateNode(2);
+      await().until(() -> !cluster.getState(0).isLeader || cluster.getLeaderTerm(0) > oldTerm);
       await()
           .until(
               () -> {
@@ -165,10 +182,32 @@ class ReplicationTest {
               });
       assertThat(cluster.getLeaderTerm(cluster.waitForLeader())).isGreaterThan(oldTerm);
       cluster.appendValue(0, oldTerm, "rejected");
+      frames.dropFrames();
+      cluster.healNetwork();
       cluster.commitValues(1, 10);
       cluster.waitForConvergence();
       assertThat(cluster.committedValues).doesNotContain("rejected");
     }
+  }
+
+  /** Returns the term in which node 0 has sent node 2 a TimeoutNow, which {@code frames} holds. */
+  private static long startUnansweredTransfer(TestCluster cluster, FrameHolder frames) {
+    Predicate<ReceivedFrame> isTransfer =
+        frame ->
+            frame.senderId() == 0
+                && frame.getReceiverId() == 2
+                && frame.getMessage() instanceof TimeoutNowRequest;
+    frames.holdFrames(isTransfer);
+    // A transfer starts only once the leader knows that its target has caught up.
+    await()
+        .until(
+            () -> {
+              cluster.getNode(0).group().transferLeadership(List.of(2));
+              cluster.getNode(1).group().transferLeadership(List.of(0));
+              cluster.getNode(2).group().transferLeadership(List.of(0));
+              return frames.isHolding(isTransfer);
+            });
+    return ((TimeoutNowRequest) frames.takeFrame(isTransfer).getMessage()).getTerm();
   }
 
   @Test
@@ -214,7 +253,15 @@ class ReplicationTest {
 
   @Test
   void isolatedFollowerDoesNotDeposeTheLeader() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3)) {
+    repeatAfterStall(
+        HostStallMonitor.MIN_STALL_TIME,
+        this::isolateFollowerFromLeader,
+        hasKeptTerm -> assertThat(hasKeptTerm).as("node 0 leads in the same term").isTrue());
+  }
+
+  /** Returns whether the leader and its term stay the same for longer than an election takes. */
+  private boolean isolateFollowerFromLeader() throws Exception {
+    try (TestCluster cluster = new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
       cluster.startVoters();
       cluster.moveLeadership(0);
       cluster.waitForConvergence();
@@ -222,8 +269,8 @@ class ReplicationTest {
       cluster.getNode(0).node().transport.injectFaults(Set.of(2), 0);
       // Node 1 no longer relays for node 0, but still receives the pre-votes of node 2.
       cluster.getNode(1).node().transport.setPeerAddresses(Map.of());
-      assertRemainsTrue(() -> cluster.getNode(2).group().getVotingTerm() == term);
-      assertThat(cluster.findLeader()).isEqualTo(Optional.of(0));
+      return remainsTrue(() -> cluster.getNode(2).group().getVotingTerm() == term)
+          && cluster.findLeader().equals(Optional.of(0));
     }
   }
 }

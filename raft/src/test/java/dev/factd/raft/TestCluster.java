@@ -103,10 +103,17 @@ final class TestCluster implements AutoCloseable {
 
   /** Asserts that {@code condition} holds for longer than an election can take. */
   static void assertRemainsTrue(Callable<Boolean> condition) throws Exception {
+    assertThat(remainsTrue(condition)).isTrue();
+  }
+
+  static boolean remainsTrue(Callable<Boolean> condition) throws Exception {
     for (int pollCount = 0; pollCount < 250; pollCount++) {
-      assertThat(condition.call()).isTrue();
+      if (!condition.call()) {
+        return false;
+      }
       Thread.sleep(10);
     }
+    return true;
   }
 
   void startVoters() throws IOException {
