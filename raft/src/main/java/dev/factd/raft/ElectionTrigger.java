@@ -38,6 +38,9 @@ final class ElectionTrigger {
 
   private static final int MAX_DOUBLING_COUNT = 5;
 
+  /** The time that the other voters get to elect a leader after {@link #suspendCampaigns}. */
+  private static final int SUSPENSION_TICKS = 10 * TIMEOUT_TICKS;
+
   private static final int NO_LEADER = -1;
 
   private final int nodeId;
@@ -52,6 +55,7 @@ final class ElectionTrigger {
   private int remainingTicks;
   private boolean isFirstFailoverAttempt;
   private boolean isLeaderSuspected;
+  private volatile int remainingSuspensionTicks;
 
   // The elections that this replica has taken part in since it last knew a leader.
   private int electionCount;
@@ -79,7 +83,18 @@ final class ElectionTrigger {
     remainingTicks = nodeId == definition.preferredLeader() ? 0 : START_DELAY_TICKS;
   }
 
+  /** Any thread may call it. */
+  boolean mayCampaign() {
+    return rejoin.mayCampaign() && remainingSuspensionTicks == 0;
+  }
+
+  /** Starts no campaign until another node leads, or {@link #SUSPENSION_TICKS} have passed. */
+  void suspendCampaigns() {
+    remainingSuspensionTicks = SUSPENSION_TICKS;
+  }
+
   void onTick() {
+    remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
     if (node.getNodeState() == State.STATE_LEADER) {
       setElectionCount(0);
     } else if (node.getLeaderId() == null) {
@@ -92,7 +107,7 @@ final class ElectionTrigger {
       remainingTicks = TIMEOUT_TICKS + backoffTicks;
     } else if (leaderId != NO_LEADER && !isLeaderSuspected && channel.isSilent(leaderId)) {
       startFailover();
-    } else if (rejoin.mayCampaign() && --remainingTicks <= 0) {
+    } else if (mayCampaign() && --remainingTicks <= 0) {
       isFirstFailoverAttempt = false;
       remainingTicks = ThreadLocalRandom.current().nextInt(1, 4);
       node.expireLeader();
@@ -102,6 +117,7 @@ final class ElectionTrigger {
 
   void onLeaderContact(int senderId) {
     setElectionCount(0);
+    remainingSuspensionTicks = 0;
     leaderId = senderId;
     isLeaderSuspected = false;
     if (channel.isConnected(senderId)) {
@@ -122,7 +138,7 @@ final class ElectionTrigger {
    * first attempt does this, so a voter that cannot win blocks nobody for long.
    */
   boolean preemptPreVote(int candidateId, LogPosition candidateLastEntry) {
-    if (!isFirstFailoverAttempt || !rejoin.mayCampaign()) {
+    if (!isFirstFailoverAttempt || !mayCampaign()) {
       return false;
     }
     List<Integer> voters = listVotersInCampaignOrder();
@@ -195,7 +211,7 @@ final class ElectionTrigger {
   /** Runs {@code campaign} after a delay that differs for each voter. */
   private void scheduleCampaign(Runnable campaign, int staggerMillis) {
     int rank = listVotersInCampaignOrder().indexOf(nodeId);
-    if (rank >= 0 && rejoin.mayCampaign()) {
+    if (rank >= 0 && mayCampaign()) {
       // The first voter also waits, until the others have noticed the failure.
       thread.schedule(cancelOnContact(campaign), staggerMillis / 2 + (long) rank * staggerMillis);
     }

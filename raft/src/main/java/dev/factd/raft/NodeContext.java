@@ -6,6 +6,7 @@ import dev.factd.transport.PeerTransport;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
  *
  * @param chunkPermits bounds the snapshot chunks that are on their way to this node
  * @param earlySnapshotPermit lets one replica at a time write a snapshot that is not urgent
+ * @param entryLossExpiryNanos until when the node reports that a leader's entries were lost
  * @param backgroundThreads an unbounded pool for work that blocks
  */
 record NodeContext(
@@ -23,6 +25,7 @@ record NodeContext(
     SnapshotThrottle snapshotThrottle,
     Semaphore chunkPermits,
     Semaphore earlySnapshotPermit,
+    AtomicLong entryLossExpiryNanos,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
   NodeContext withoutOverride() {
@@ -38,6 +41,7 @@ record NodeContext(
         snapshotThrottle,
         chunkPermits,
         earlySnapshotPermit,
+        entryLossExpiryNanos,
         backgroundThreads,
         fatalErrorHandler);
   }

@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,6 +88,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
                 settings.snapshotBytesPerSecond(), THROTTLE_PERIODS_PER_SECOND),
             new Semaphore(MAX_CHUNKS_IN_FLIGHT, true),
             new Semaphore(1),
+            new AtomicLong(System.nanoTime()),
             backgroundThreads,
             fatalErrorHandler);
     LibrarySetup.registerNode(nodeId);
@@ -202,6 +204,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   /** Returns how long the oldest unfinished sync of a log has been running, or 0. */
   public long getSyncWaitNanos() {
     return groups.values().stream().mapToLong(RaftGroup::getSyncWaitNanos).max().orElse(0);
+  }
+
+  /** Returns whether a leader has recently stepped down because its entries were lost. */
+  public boolean hasLostEntries() {
+    return context.entryLossExpiryNanos().get() - System.nanoTime() > 0;
   }
 
   /** Drops all later messages from these nodes, which are no longer members of any group. */

@@ -49,6 +49,7 @@ final class Replica {
   private final Applier applier;
   private final RejoinDriver rejoin;
   private final ElectionTrigger elections;
+  private final EntryLossMonitor entryLosses;
   private final LogCompactor compactor;
   private final RequestHandler requests;
 
@@ -81,6 +82,7 @@ final class Replica {
     rejoin =
         new RejoinDriver(context, definition, node, channel, delivery, storage.hasDamagedCopy());
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
+    entryLosses = new EntryLossMonitor(context, node, channel, leadership.positions.losses, elections);
     SnapshotTransfers transfers =
         new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);
     compactor = new LogCompactor(context.nodeId(), node, channel, storage.snapshots());
@@ -241,6 +243,7 @@ final class Replica {
     leadership.learners.onTick();
     leadership.updateOutgoingVoters();
     rejoin.onTick();
+    entryLosses.onTick();
     elections.onTick();
     snapshotter.saveEarlyIfDue(node);
   }
@@ -253,7 +256,7 @@ final class Replica {
   private NodeOptions createOptions() {
     NodeOptions options =
         new TransportNodeOptions(
-            channel, leadership.followers, leadership.positions, rejoin::mayCampaign);
+            channel, leadership.followers, leadership.positions, elections::mayCampaign);
     options.setFsm(applier);
     options.setServiceFactory(new StorageFactory());
     options.setInitialConf(Peers.toConfiguration(definition.knownMembers().members()));

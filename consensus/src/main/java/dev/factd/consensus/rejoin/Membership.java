@@ -4,6 +4,7 @@ import dev.factd.consensus.Members;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * The last configuration in a log, committed or not.
@@ -20,6 +21,12 @@ public record Membership(Members members, List<Integer> previousVoters) {
     return previousVoters.isEmpty()
         ? List.of(members.voters())
         : List.of(members.voters(), previousVoters);
+  }
+
+  /** Returns whether the voters that meet {@code condition} suffice for a decision. */
+  public boolean hasMajority(IntPredicate condition) {
+    return listVoterSets().stream()
+        .allMatch(voters -> voters.stream().filter(condition::test).count() > voters.size() / 2);
   }
 
   public Set<Integer> listAllVoters() {

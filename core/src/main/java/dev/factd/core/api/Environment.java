@@ -50,6 +50,11 @@ public interface Environment {
   /** Returns how long the oldest unfinished write or sync of any file has been running, or 0. */
   long getDiskWaitNanos();
 
+  /** Returns whether a replica has recently stepped down because its entries were lost. */
+  default boolean hasLostEntries() {
+    return false;
+  }
+
   /** Returns the share of the CPU time that other processes use, or 0 if cores are idle. */
   default int getCpuContentionPercent() {
     return 0;

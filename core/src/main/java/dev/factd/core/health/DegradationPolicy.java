@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Decides whether a node is degraded, and so should lead no group. Each limit is relative to the
- * cluster's median, so fewer than half of the nodes can exceed it. Time is counted in calls of
+ * cluster's median, so fewer than half of the nodes can exceed it. Lost entries have no such limit. Time is counted in calls of
  * {@link #recordReports}. The result affects no guarantee. See journal/degraded-nodes.md.
  */
 public final class DegradationPolicy {
@@ -59,6 +59,9 @@ public final class DegradationPolicy {
   }
 
   private static Degradation findOutlierCause(HealthReport own, Collection<HealthReport> reports) {
+    if (own.getHasLostEntries()) {
+      return Degradation.DEGRADATION_LARGE_PACKET_LOSS;
+    }
     if (reports.isEmpty()) {
       return Degradation.DEGRADATION_NONE;
     }

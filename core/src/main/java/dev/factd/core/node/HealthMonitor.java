@@ -54,6 +54,7 @@ final class HealthMonitor {
             .setSyncMicros(syncWait.getMeanMicros())
             .setCpuContentionPercent(environment.getCpuContentionPercent())
             .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
+            .setHasLostEntries(environment.hasLostEntries())
             .setWorkerCount(workers.countReachableWorkers());
     // A node that is still starting is not compared with the others.
     policy.recordReports(
@@ -68,6 +69,7 @@ final class HealthMonitor {
       new LeadershipHandover(member)
           .transferToHealthyNodes(
               !isDiskStalled()
+                  && !report.getHasLostEntries()
                   && report.getDegradation() != Degradation.DEGRADATION_UNREACHABLE_BY_WORKERS);
     }
   }

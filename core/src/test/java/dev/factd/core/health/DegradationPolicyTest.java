@@ -43,6 +43,14 @@ class DegradationPolicyTest {
   }
 
   @Test
+  void lostEntriesDegradeANodeWithPromptPings() {
+    HealthReport report = HEALTHY.toBuilder().setHasLostEntries(true).build();
+
+    assertThat(runTicks(DEGRADATION_TICKS, report))
+        .isEqualTo(Degradation.DEGRADATION_LARGE_PACKET_LOSS);
+  }
+
+  @Test
   void faultThatHalfOfTheNodesShareDegradesNone() {
     HealthReport faulty = createReport(200, 900, 0);
 

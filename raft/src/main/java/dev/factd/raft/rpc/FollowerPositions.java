@@ -25,6 +25,8 @@ public final class FollowerPositions {
     }
   }
 
+  public final EntryLosses losses = new EntryLosses();
+
   private final Map<Integer, Progress> progressByNode = new ConcurrentHashMap<>();
 
   /** Returns a callback that records the response to {@code request}, and passes it on. */
@@ -40,6 +42,7 @@ public final class FollowerPositions {
         // The member may have restarted with another disk.
         progressByNode.remove(nodeId);
       }
+      losses.recordResponse(nodeId, request, result);
       callback.complete(result, error);
     };
   }

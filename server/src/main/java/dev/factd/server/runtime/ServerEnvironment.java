@@ -167,6 +167,11 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
+  public boolean hasLostEntries() {
+    return consensus.hasLostEntries();
+  }
+
+  @Override
   public int getCpuContentionPercent() {
     return cpuMonitor.getContentionPercent();
   }
