@@ -22,8 +22,21 @@ Restarts one at a time still need no flag. `DemotionTest` had asserted the resta
 messages, so they act in the same way. A whole old cluster that restarts after a restore is also the same as one that restarts after a power cut. Only a client that has seen the
 newer epoch can tell, and the SDKs then refuse the old nodes.
 
-A survivor that was a learner of the root group, and never a voter, is not awaited, so the fault remains if no survivor was a root voter and all the lost voters return.
-Waiting for the learners too takes two lines, and was tried in the simulation. It was not kept. To the voters, that history is the same as a power cut, or an upgrade, after which one learner stays
-down. So any one dead or wiped node of a large cluster would stop every restart of it, until `--trust-disk` had recomputed every fact. Such a recovery is like a restore, whose old cluster has no protection either.
+**Tests.** `DemotionTest.votersThatHaveAllRestartedWaitForTheDemotedNode`. `DroppedNodeTest.newClientGetsNoAnswerFromThem` is expected to fail.
 
-**Tests.** `DemotionTest.votersThatHaveAllRestartedWaitForTheDemotedNode`. `DroppedNodeTest.newClientGetsNoAnswerFromThem` and `restartedVotersGiveNoAnswerAfterARecoveryOnALearner` are expected to fail.
+## The survivors were learners
+
+The fault remained if no survivor had been a root voter, and all the lost voters returned.
+
+**Failed attempt.** Waiting for every learner. To the voters, that history is the same as a power cut, or an upgrade, after which one learner stays down. So any one dead or wiped node of
+a large cluster would stop every restart of it, until `--trust-disk` had recomputed every fact.
+
+**Fix.** Voters that have all restarted wait for half of the learners, rounded up. A survivor never replies to a dropped node, so this detects every recovery that listed more than half of them.
+The manual says to list every node that has data.
+
+**What remains.** A recovery on at most half of the learners, after which the voters and the other learners all return. They cannot tell that from a restart beside as many dead learners.
+
+**Cost.** Availability: with exactly one learner, a restart of all voters waits while it is down, as it does while a voter is down. With two or more, one dead learner blocks nothing.
+The wait only removes behaviours, so the Spin model was not extended.
+
+**Tests.** `DroppedNodeTest.restartedVotersGiveNoAnswerAfterARecoveryOnALearner`, `DemotionTest.votersThatHaveAllRestartedWaitForHalfOfTheLearners`.

@@ -8,14 +8,15 @@ import java.util.List;
  *
  * @param targetVoters the voters of a change that may have committed since, or empty
  * @param replicaCount the number of voters that the group is meant to have
- * @param awaitsDemotedVoters whether voters that have all restarted also wait for a demoted one
+ * @param awaitsLearners whether voters that have all restarted also wait for demoted voters and
+ *     other learners
  */
 public record CommittedMembers(
     Members members,
     LogPosition position,
     List<Integer> targetVoters,
     int replicaCount,
-    boolean awaitsDemotedVoters) {
+    boolean awaitsLearners) {
   public CommittedMembers(
       Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
     this(members, position, targetVoters, replicaCount, false);

@@ -83,7 +83,7 @@ final class RejoinDriver implements Rejoin.Host {
             LogPosition.max(known.position(), new LogPosition(1, 1)),
             known.targetVoters(),
             known.replicaCount(),
-            known.awaitsDemotedVoters())
+            known.awaitsLearners())
         : known;
   }
 

@@ -459,13 +459,9 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
-    Set<Integer> demotedVoters = listAwaitedDemotedVoters();
-    if (!demotedVoters.isEmpty()) {
-      return new Wait(
-          "all voters have restarted; waiting for the demoted nodes "
-              + demotedVoters
-              + ", which may have continued the cluster with --force-members; start them, with --trust-disk if they have lost their disks, or see --trust-disk for nodes that are gone",
-          demotedVoters);
+    Wait survivorWait = findSurvivorWait();
+    if (survivorWait != null) {
+      return survivorWait;
     }
     // Voters that are not restored may all have forgotten the change to the target voters. A new
     // voter has caught up before its promotion, so its log shows the change.
@@ -485,19 +481,44 @@ public final class Rejoin {
   }
 
   /**
-   * Returns the silent demoted voters if no voter has kept running. The group may then have been
-   * down, and an operator may have forced a demoted one to continue without the others.
+   * If no voter has kept running, the group may have been down, and an operator may have forced
+   * other members to continue without the voters. So they wait for each demoted voter, and for half
+   * of the other learners: waiting for all would let any dead node of a large cluster block them.
    */
-  private Set<Integer> listAwaitedDemotedVoters() {
+  private @Nullable Wait findSurvivorWait() {
     Set<Integer> voters = newestState.membership().listAllVoters();
-    if (!knownMembers.awaitsDemotedVoters()
-        || voters.size() >= knownMembers.replicaCount()
+    if (!knownMembers.awaitsLearners()
+        || knownMembers.replicaCount() == 1
+        || isFounding()
         || voters.stream().anyMatch(round::hasRestoredReply)) {
-      return Set.of();
+      return null;
     }
-    Set<Integer> silentNodes = round.listSilentNodes(knownMembers.members().voters());
-    silentNodes.removeAll(voters);
-    return silentNodes;
+    Set<Integer> demotedVoters = new TreeSet<>();
+    if (voters.size() < knownMembers.replicaCount()) {
+      demotedVoters.addAll(knownMembers.members().voters());
+      demotedVoters.removeAll(voters);
+    }
+    Set<Integer> silentNodes = round.listSilentNodes(demotedVoters);
+    if (!silentNodes.isEmpty()) {
+      return createSurvivorWait("the demoted nodes", silentNodes);
+    }
+    Set<Integer> learners = new TreeSet<>(newestState.membership().members().learners());
+    learners.removeAll(demotedVoters);
+    silentNodes = round.listSilentNodes(learners);
+    int missingCount = silentNodes.size() - learners.size() / 2;
+    return missingCount > 0
+        ? createSurvivorWait(missingCount + " of the nodes", silentNodes)
+        : null;
+  }
+
+  private static Wait createSurvivorWait(String subject, Set<Integer> nodeIds) {
+    return new Wait(
+        "all voters have restarted; waiting for "
+            + subject
+            + " "
+            + nodeIds
+            + ", which may have continued the cluster with --force-members; start them, with --trust-disk if they have lost their disks, or see --trust-disk for nodes that are gone",
+        nodeIds);
   }
 
   /** Empty voters that form a majority may only found a group, and only if no learner has a log. */

@@ -15,6 +15,7 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,30 @@ class DemotionTest {
             .contains("waiting for the demoted nodes [2]");
       }
       startAndWaitUntilReady(context, 0, 1, 2);
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  /** An operator may have forced the silent learners to continue without the voters. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void votersThatHaveAllRestartedWaitForHalfOfTheLearners(int learnerCount) {
+    try (TestCluster context = TestCluster.startWithLearners(1, learnerCount)) {
+      List<Integer> nodeIds = IntStream.range(0, 3 + learnerCount).boxed().toList();
+      nodeIds.forEach(context::waitUntilReady);
+      long version = putRate(context);
+      context.runFor(1_000);
+      nodeIds.forEach(context.cluster::crashNode);
+      int lastNeededId = 2 + Math.ceilDiv(learnerCount, 2);
+      nodeIds.subList(0, lastNeededId).forEach(context.cluster::startNode);
+
+      context.runFor(15_000);
+
+      for (int voterId : List.of(0, 1, 2)) {
+        assertThat(getStatus(context, voterId).getRoot().getRecoveryDetail())
+            .contains("1 of the nodes " + nodeIds.subList(lastNeededId, nodeIds.size()));
+      }
+      startAndWaitUntilReady(context, lastNeededId);
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
   }

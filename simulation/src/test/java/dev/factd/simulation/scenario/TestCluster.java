@@ -118,10 +118,20 @@ final class TestCluster implements AutoCloseable {
   }
 
   static TestCluster startWithSpareNodes(long seed, int replicaCount, int spareNodeCount) {
+    return startWithOneShard(seed, replicaCount, replicaCount, spareNodeCount);
+  }
+
+  /** Starts three root voters with one shard, and {@code learnerCount} further members. */
+  static TestCluster startWithLearners(long seed, int learnerCount) {
+    return startWithOneShard(seed, 3 + learnerCount, 3, 0);
+  }
+
+  private static TestCluster startWithOneShard(
+      long seed, int nodeCount, int replicaCount, int spareNodeCount) {
     return new TestCluster(
         seed,
         new ClusterSettings(
-            replicaCount,
+            nodeCount,
             spareNodeCount,
             replicaCount,
             1,

@@ -29,7 +29,7 @@ class DroppedNodeTest {
   void clientThatHasSeenTheRecoveryRefusesTheirAnswers() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
-      assertThat(readRateWithNewClient(cluster)).isEqualTo(encodeNumber(1));
+      assertThat(readRateWithNewClient(cluster, TIMEOUT)).isEqualTo(encodeNumber(1));
 
       FactdClient view = cluster.getClient().withTimeout(Duration.ofSeconds(1));
       for (Runnable call :
@@ -54,14 +54,13 @@ class DroppedNodeTest {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
 
-      assertNewClientIsRefused(cluster);
+      Throwable error = catchThrowable(() -> readRateWithNewClient(cluster, TIMEOUT));
+      assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
+      assertThat(error).isInstanceOf(RetryableException.class);
     }
   }
 
   @ConcurrentTest
-  @ExpectedToFail(
-      value = "Voters that have all restarted do not wait for a node that never was a root voter",
-      withExceptions = OpenBugException.class)
   void restartedVotersGiveNoAnswerAfterARecoveryOnALearner() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 4, "--shards=1")) {
       List<LocalNode> nodes = cluster.getProcesses().getNodes();
@@ -76,14 +75,19 @@ class DroppedNodeTest {
         node.restart();
       }
 
-      assertNewClientIsRefused(cluster);
-    }
-  }
+      waitUntil(
+          "node 1 waits for the learner",
+          () ->
+              nodes.get(1).fetchStatus().stream()
+                  .anyMatch(
+                      status ->
+                          status.getRoot().getRecoveryDetail().contains("1 of the nodes [3]")));
+      assertThat(catchThrowable(() -> readRateWithNewClient(cluster, Duration.ofSeconds(3))))
+          .isInstanceOf(RetryableException.class);
 
-  private static void assertNewClientIsRefused(TestCluster cluster) {
-    Throwable error = catchThrowable(() -> readRateWithNewClient(cluster));
-    assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
-    assertThat(error).isInstanceOf(RetryableException.class);
+      nodes.get(3).restart();
+      waitUntil("the voters exit", () -> nodes.subList(0, 3).stream().noneMatch(LocalNode::isAlive));
+    }
   }
 
   /** Only the survivor, node 0, has the record "fee". It is down afterwards. */
@@ -105,9 +109,9 @@ class DroppedNodeTest {
     }
   }
 
-  private static ByteString readRateWithNewClient(TestCluster cluster) {
+  private static ByteString readRateWithNewClient(TestCluster cluster, Duration timeout) {
     ClientOptions options = ClientOptions.of(cluster.getProcesses().getNode(1).getEndpoint());
-    try (FactdClient client = FactdClient.connect(options.withTimeout(TIMEOUT))) {
+    try (FactdClient client = FactdClient.connect(options.withTimeout(timeout))) {
       return client.get("rate").getValue();
     }
   }
