@@ -13,4 +13,4 @@ and a committed entry was lost. Its own snapshot has the right layout, but the r
 
 **Cost.** One more file, and two more syncs in the background for each layout. If both files are damaged, the node still counts as new.
 
-**Test.** `LayoutFileTest`.
+**Tests.** `LayoutFileTest`, and `DamagedLayoutTest` on real processes.
