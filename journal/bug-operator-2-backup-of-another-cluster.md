@@ -16,4 +16,4 @@ A copy that 0.4.0 restored has no restore revision, and SDKs of 0.4.0 send none.
 
 **Cost.** A header and a topology field. A client whose configured endpoints are all gone after a restore needs a restart. One more call for each node, and 5 s for each advertised address that is silent.
 
-**Tests.** `BackupRoutingTest`, `GrpcServerTest.relayReachesNoRestoredCopyOfItsCluster`, and `conformance/test_python_restored_copy.py`.
+**Tests.** `BackupRoutingTest`, `CaptureDownloadTest`, `GrpcServerTest.relayReachesNoRestoredCopyOfItsCluster`, and `conformance/test_python_restored_copy.py`.

@@ -159,7 +159,7 @@ public final class BackupCommand {
   }
 
   /** Loads zstd first, so that a failure names its cause and precedes any download. */
-  private static BackupDirectory openBackup(Path directory) throws IOException {
+  static BackupDirectory openBackup(Path directory) throws IOException {
     SnapshotFile.loadCompressionLibrary(List.of(Path.of(System.getProperty("java.io.tmpdir"))));
     return new BackupDirectory(directory);
   }
