@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,11 @@ public final class SegmentLogStorage implements LogStorage {
     completeReset();
     for (Path file : Disk.listFiles(directory, Segment.NAME_PATTERN)) {
       Segment segment = Segment.open(disk, file, configurationIndexes::add);
+      if (lastIndex == 0 && segments.containsKey(1L)) {
+        // An operator has copied a compacted log over a replica that never had an entry.
+        closeSegment(segments.remove(1L));
+        Files.delete(Segment.resolveFile(directory, 1));
+      }
       long expectedIndex = segments.isEmpty() ? segment.getFirstIndex() : lastIndex + 1;
       segments.put(segment.getFirstIndex(), segment);
       if (segment.getFirstIndex() != expectedIndex) {

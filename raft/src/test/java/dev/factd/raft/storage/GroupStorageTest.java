@@ -116,6 +116,31 @@ class GroupStorageTest {
   }
 
   @Test
+  void compactedLogThatWasCopiedOverAnEmptyReplicaIsOpened() throws IOException {
+    storage.snapshots().saveSnapshot(createMeta(9), output -> output.write(1));
+    assertThat(storage.log().reset(10)).isTrue();
+    assertThat(appendEntry(10)).isTrue();
+    Segment.createFile(disk, resolveSegment(1), 1);
+
+    reopenStorage(disk);
+
+    assertThat(storage.hasDamagedCopy()).isFalse();
+    assertThat(storage.log().getFirstLogIndex()).isEqualTo(10);
+    assertThat(storage.log().getLastLogIndex()).isEqualTo(10);
+  }
+
+  @Test
+  void emptyFirstSegmentIsDamageUnlessASnapshotCoversTheGap() throws IOException {
+    assertThat(storage.log().reset(10)).isTrue();
+    assertThat(appendEntry(10)).isTrue();
+    Segment.createFile(disk, resolveSegment(1), 1);
+
+    reopenStorage(disk);
+
+    assertThat(storage.hasDamagedCopy()).isTrue();
+  }
+
+  @Test
   void secondDamageKeepsTheFirstDamagedCopy() throws IOException {
     for (String content : new String[] {"first", "second"}) {
       Files.writeString(directory.resolve("groups/4/term"), content);
