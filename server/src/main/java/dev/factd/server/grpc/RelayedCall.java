@@ -2,7 +2,9 @@ package dev.factd.server.grpc;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import dev.factd.protocol.Headers;
+import dev.factd.protocol.Limits;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -13,6 +15,7 @@ import io.grpc.Status;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +25,23 @@ import org.jspecify.annotations.Nullable;
  * owns the state.
  */
 final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
+  /** The limit of {@link #unaryByteCount}. One request may exceed it. */
+  static final long MAX_UNARY_BYTES = Limits.MAX_MESSAGE_BYTES;
+
+  /** A status request to one node must not fail because another node is paused. */
+  private static final int MAX_EXEMPT_BYTES = 1 << 10;
+
   private final ServerCall<Q, R> inbound;
   private final int targetId;
   private final Executor loop;
   private final IntPredicate isLinkCut;
+
+  /**
+   * The size of the node's relayed requests that are unanswered and have no flow control: gRPC
+   * buffers the single request of a call for as long as its target does not read.
+   */
+  private final AtomicLong unaryByteCount;
+
   private final CallOptions options =
       CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
   private @Nullable ClientCall<Q, R> outbound;
@@ -33,13 +49,20 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
   private boolean needsResponse = true;
   private boolean needsHalfClose;
   private boolean isClosed;
+  private int countedBytes;
 
   /** Call it in the context of {@code inbound}, which has the deadline. */
-  RelayedCall(ServerCall<Q, R> inbound, int targetId, Executor loop, IntPredicate isLinkCut) {
+  RelayedCall(
+      ServerCall<Q, R> inbound,
+      int targetId,
+      Executor loop,
+      IntPredicate isLinkCut,
+      AtomicLong unaryByteCount) {
     this.inbound = inbound;
     this.targetId = targetId;
     this.loop = loop;
     this.isLinkCut = isLinkCut;
+    this.unaryByteCount = unaryByteCount;
   }
 
   void start(Channel channel, Metadata headers) {
@@ -60,6 +83,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       return;
     }
     isClosed = true;
+    unaryByteCount.addAndGet(-countedBytes);
     if (outbound != null) {
       outbound.cancel("the relayed call has ended", null);
       // Once the connection is lost, gRPC releases unread responses only by delivering them.
@@ -90,10 +114,23 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
   private void relayRequest(Q request) {
     if (request instanceof InvalidProtocolBufferException cause) {
       close(MalformedRequestInterceptor.toStatus(cause));
-    } else {
+    } else if (tryCountRequest((MessageLite) request)) {
       Objects.requireNonNull(outbound).sendMessage(request);
       needsRequest = true;
+    } else {
+      close(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "this node has over " + MAX_UNARY_BYTES + " bytes of unanswered relayed requests"));
     }
+  }
+
+  private boolean tryCountRequest(MessageLite request) {
+    if (!inbound.getMethodDescriptor().getType().clientSendsOneMessage()) {
+      return true;
+    }
+    int byteCount = request.getSerializedSize();
+    countedBytes += byteCount;
+    return unaryByteCount.getAndAdd(byteCount) < MAX_UNARY_BYTES || byteCount <= MAX_EXEMPT_BYTES;
   }
 
   @Override

@@ -69,6 +69,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -602,6 +605,42 @@ final class GrpcServerTest {
 
     assertThatThrownBy(() -> relayed.write(WriteRequest.getDefaultInstance()))
         .hasMessageContainingAll("UNAVAILABLE", "restore revision 7");
+  }
+
+  @Test
+  void relayBoundsItsUnansweredUnaryRequests() throws Exception {
+    int admittedCount = 8;
+    Semaphore arrivals = new Semaphore(0);
+    CompletableFuture<WriteResponse> answer = new CompletableFuture<>();
+    writeHandler =
+        _ -> {
+          arrivals.release();
+          return answer.copy();
+        };
+    var relayed = FactdGrpc.newFutureStub(startRelay());
+    WriteRequest.Builder builder = WriteRequest.newBuilder();
+    builder
+        .addChangesBuilder()
+        .getPutBuilder()
+        .setValue(
+            ByteString.copyFrom(new byte[(int) (RelayedCall.MAX_UNARY_BYTES / admittedCount)]));
+    WriteRequest large = builder.build();
+    List<Future<WriteResponse>> calls = new ArrayList<>();
+    for (int count = 0; count < admittedCount; count++) {
+      calls.add(relayed.write(large));
+      arrivals.acquire();
+    }
+
+    assertThatThrownBy(() -> relayed.write(large).get(60, TimeUnit.SECONDS))
+        .hasMessageContainingAll("RESOURCE_EXHAUSTED", "unanswered relayed requests");
+    calls.add(relayed.write(WriteRequest.getDefaultInstance()));
+    arrivals.acquire();
+
+    answer.complete(WriteResponse.getDefaultInstance());
+    for (Future<WriteResponse> call : calls) {
+      call.get();
+    }
+    assertThat(relayed.write(large).get()).isEqualTo(WriteResponse.getDefaultInstance());
   }
 
   @Test
