@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.node.Node;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
@@ -12,6 +14,7 @@ import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.ClientDelay;
+import dev.factd.server.grpc.ConnectionLimiter;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.grpc.RelayInterceptor;
 import dev.factd.server.http.HttpConfig;
@@ -50,6 +53,7 @@ import org.slf4j.LoggerFactory;
 final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int HANDOVER_TIMEOUT_SECONDS = 5;
+  private static final int PEER_DESCRIPTOR_DIVISOR = 16;
 
   private final CountDownLatch removal = new CountDownLatch(1);
   private final ServerOptions options;
@@ -126,15 +130,29 @@ final class Server {
             options.relayFanout,
             removal::countDown);
     NodeConfig config = options.createNodeConfig();
+    checkSurvivorsAreMembers(config.survivorIds(), environment.getSavedLayout());
     Node node = new Node(config, environment);
     transport.getClusterUid().learnValue(environment.getSavedLayout().getClusterUid());
     transport
         .getClusterUid()
         .setFounderIds(config.initialNodes().stream().map(NodeInfo::getId).collect(toSet()));
-    transport.start();
+    transport.start(
+        new ConnectionLimiter(PEER_DESCRIPTOR_DIVISOR, transport::getExpectedConnectionCount));
     node.start();
     environment.deliverMessagesTo(node);
     return node;
+  }
+
+  /** A recovery waits for each listed node, and a node ignores the replies of former members. */
+  private static void checkSurvivorsAreMembers(Set<Integer> survivorIds, ClusterLayout layout)
+      throws IOException {
+    List<Integer> formerIds =
+        survivorIds.stream().filter(id -> Layouts.isFormerNode(layout, id)).sorted().toList();
+    if (!formerIds.isEmpty()) {
+      throw new IOException(
+          "--force-members lists the nodes %s, which were removed or dropped and cannot return. List only nodes from %s; a shard's files on a former node can be copied to one of them for --accept-loss"
+              .formatted(formerIds, Layouts.listNodeIds(layout)));
+    }
   }
 
   private void startClientInterfaces(Node node, DataDirectory directory, PeerTransport transport)

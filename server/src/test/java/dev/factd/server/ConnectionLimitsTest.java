@@ -36,8 +36,7 @@ final class ConnectionLimitsTest {
         Closer sockets = Closer.create()) {
       JavaProcess node = cluster.startNode(0, "node-0", shardCount);
       cluster.waitUntilReady(0);
-      String[] command = {"prlimit", "--pid=" + node.getPid(), "--nofile=" + DESCRIPTOR_LIMIT};
-      assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+      limitDescriptors(node);
       try (FactdClient client = FactdClient.connect(cluster.createClientOptions())) {
         client.put("rate", ByteString.EMPTY);
 
@@ -60,6 +59,34 @@ final class ConnectionLimitsTest {
                   return socket.getInputStream().read() >= 0;
                 }
               });
+    }
+  }
+
+  /** The peer port sends nothing before a hello, so only the log shows a refusal. */
+  @Test
+  void idleConnectionsToThePeerPortLeaveDescriptorsForTheLog(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        Closer sockets = Closer.create()) {
+      JavaProcess node = cluster.startNode(0, "node-0", 1);
+      cluster.waitUntilReady(0);
+      limitDescriptors(node);
+
+      // The node closes idle connections after 4 s, so a slow host may need several attempts.
+      TestCluster.createWait()
+          .until(
+              () -> {
+                sockets.close();
+                for (int count = 0; count < DESCRIPTOR_LIMIT; count++) {
+                  sockets.register(openSocket(cluster.getPeerPort(0)));
+                }
+                return cluster.readLog(0).contains(":" + cluster.getPeerPort(0) + ": it has");
+              });
+
+      try (FactdClient client = FactdClient.connect(cluster.createClientOptions())) {
+        client.put("rate", ByteString.EMPTY);
+      }
+      assertThat(cluster.readLog(0)).doesNotContain("Too many open files");
     }
   }
 
@@ -122,6 +149,11 @@ final class ConnectionLimitsTest {
         TestCluster.createWait().until(() -> countWaitingLookups(client) == 0);
       }
     }
+  }
+
+  private static void limitDescriptors(JavaProcess node) throws IOException, InterruptedException {
+    String[] command = {"prlimit", "--pid=" + node.getPid(), "--nofile=" + DESCRIPTOR_LIMIT};
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   private static long countWaitingLookups(FactdClient client) {

@@ -3,6 +3,8 @@ package dev.factd.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -70,12 +72,18 @@ public final class PeerTransport implements Closeable {
 
   /** Starts to accept connections. Blocks until the port is bound. */
   public void start() throws IOException {
+    start(new ChannelInboundHandlerAdapter());
+  }
+
+  /** Like {@link #start()}. {@code acceptHandler} gets each new connection, and may close it. */
+  public void start(ChannelHandler acceptHandler) throws IOException {
     TransportConfig config = context.config();
     PeerTls tls = config.tls();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(context.ioLoops())
             .channel(NioServerSocketChannel.class)
+            .handler(acceptHandler)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -104,6 +112,11 @@ public final class PeerTransport implements Closeable {
   /** Returns the number of nodes that have an address, with this one. */
   public int getNodeCount() {
     return peers.getConfiguredCount() + 1;
+  }
+
+  /** Returns the number of connections that the nodes with an address open to this one. */
+  public int getExpectedConnectionCount() {
+    return peers.getConfiguredCount() * Lane.values().length;
   }
 
   public int getNodeId() {

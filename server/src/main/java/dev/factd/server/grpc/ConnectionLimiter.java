@@ -9,13 +9,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Closes the connections of a listening channel that exceed its share of the file descriptors. The
- * rest is for storage and peers, since a node stops if it cannot open a file.
+ * rest is for storage and outbound connections, since a node stops if it cannot open a file.
  */
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
@@ -33,20 +34,27 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final RateLimiter logLimiter = RateLimiter.create(0.1);
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int descriptorDivisor;
+  private final IntSupplier reservedCount;
 
   /**
-   * The channel gets one in {@code descriptorDivisor} of the descriptors that files and peers
-   * leave.
+   * The channel gets one in {@code descriptorDivisor} of the descriptors that files and outbound
+   * connections leave.
    */
   public ConnectionLimiter(int descriptorDivisor) {
+    this(descriptorDivisor, () -> 0);
+  }
+
+  /** The channel gets {@code reservedCount} connections in addition to its share. */
+  public ConnectionLimiter(int descriptorDivisor, IntSupplier reservedCount) {
     this.descriptorDivisor = descriptorDivisor;
+    this.reservedCount = reservedCount;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
     long descriptorLimit = SYSTEM.getMaxFileDescriptorCount() - OTHER_DESCRIPTOR_COUNT.get();
-    if (connectionCount.get() < descriptorLimit / descriptorDivisor) {
+    if (connectionCount.get() < reservedCount.getAsInt() + descriptorLimit / descriptorDivisor) {
       addConnections(1);
       connection.closeFuture().addListener(_ -> addConnections(-1));
       context.fireChannelRead(connection);
