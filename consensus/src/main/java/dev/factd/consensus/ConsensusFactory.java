@@ -39,6 +39,12 @@ public interface ConsensusFactory {
    */
   void markNewGroup(int groupId);
 
+  /**
+   * Lets the next replica of {@code groupId} found the group, although this node has set aside
+   * damaged files of it. A new group needs no such call.
+   */
+  void ignoreDamagedCopies(int groupId);
+
   /** Returns the ids of the groups that have files on this node. It reads one directory. */
   List<Integer> listStoredGroupIds();
 

@@ -11,4 +11,5 @@ record GroupDefinition(
     int preferredLeader,
     StateMachine stateMachine,
     Executor executor,
-    boolean isNewGroup) {}
+    boolean isNewGroup,
+    boolean ignoresDamagedCopies) {}

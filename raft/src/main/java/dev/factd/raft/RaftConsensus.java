@@ -61,6 +61,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   // Guarded by this.
   private final Set<Integer> newGroupIds = new HashSet<>();
   private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
+  private final Set<Integer> refoundableGroupIds = new HashSet<>();
   private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
@@ -136,7 +137,8 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
                 preferredLeader,
                 stateMachine,
                 executor,
-                neverOpenedGroupIds.remove(groupId)));
+                neverOpenedGroupIds.remove(groupId),
+                refoundableGroupIds.remove(groupId)));
     groups.put(groupId, group);
     group.start(previous == null ? deletion : previous.stop(false));
     return group;
@@ -169,6 +171,12 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   public synchronized void markNewGroup(int groupId) {
     newGroupIds.add(groupId);
     neverOpenedGroupIds.add(groupId);
+    ignoreDamagedCopies(groupId);
+  }
+
+  @Override
+  public synchronized void ignoreDamagedCopies(int groupId) {
+    refoundableGroupIds.add(groupId);
   }
 
   @Override

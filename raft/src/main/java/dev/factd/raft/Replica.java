@@ -80,9 +80,16 @@ final class Replica {
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
     applier = new Applier(node, delivery, snapshotter, leadership, thread, epochStarter);
     rejoin =
-        new RejoinDriver(context, definition, node, channel, delivery, storage.hasDamagedCopy());
+        new RejoinDriver(
+            context,
+            definition,
+            node,
+            channel,
+            delivery,
+            storage.hasDamagedCopy() && !definition.ignoresDamagedCopies());
     elections = new ElectionTrigger(context.nodeId(), definition, node, rejoin, channel, thread);
-    entryLosses = new EntryLossMonitor(context, node, channel, leadership.positions.losses, elections);
+    entryLosses =
+        new EntryLossMonitor(context, node, channel, leadership.positions.losses, elections);
     SnapshotTransfers transfers =
         new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);
     compactor = new LogCompactor(context.nodeId(), node, channel, storage.snapshots());

@@ -93,6 +93,28 @@ class DamageTest {
     }
   }
 
+  /** A recovery may lose a split, and a later split then creates a group with the same id. */
+  @Test
+  void newGroupIsFoundedBesideDamagedCopiesOfAnEarlierOne() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        cluster.getNode(nodeId).node().consensus.quarantineGroup(cluster.groupId);
+        Files.createDirectories(
+            cluster.getDataDirectory(nodeId).resolve("damaged/" + cluster.groupId));
+      }
+
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        TestNode node = cluster.getNode(nodeId).node();
+        node.consensus.markNewGroup(cluster.groupId);
+        cluster.openGroup(nodeId, node);
+      }
+
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+    }
+  }
+
   @Test
   void groupOfOneDropsTornTail() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1)) {

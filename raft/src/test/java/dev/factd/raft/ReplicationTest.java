@@ -261,7 +261,8 @@ class ReplicationTest {
 
   /** Returns whether the leader and its term stay the same for longer than an election takes. */
   private boolean isolateFollowerFromLeader() throws Exception {
-    try (TestCluster cluster = new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
+    try (TestCluster cluster =
+        new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
       cluster.startVoters();
       cluster.moveLeadership(0);
       cluster.waitForConvergence();

@@ -7,8 +7,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Decides whether a node is degraded, and so should lead no group. Each limit is relative to the
- * cluster's median, so fewer than half of the nodes can exceed it. Lost entries have no such limit. Time is counted in calls of
- * {@link #recordReports}. The result affects no guarantee. See journal/degraded-nodes.md.
+ * cluster's median, so fewer than half of the nodes can exceed it. Lost entries have no such limit.
+ * Time is counted in calls of {@link #recordReports}. The result affects no guarantee. See
+ * journal/degraded-nodes.md.
  */
 public final class DegradationPolicy {
   /** An outlier differs from the median by more than this factor, and by a margin. */

@@ -83,6 +83,9 @@ final class ReplicaManager {
             // versions.
             consensus.forceMembersAtOpen(groupId, Set.copyOf(Layouts.listNodeIds(layout)));
           }
+          if (layout.getAcceptedLossShardsList().contains(shard)) {
+            consensus.ignoreDamagedCopies(groupId);
+          }
           openReplica(shard, placement);
         }
       } else if (followsRecovery) {

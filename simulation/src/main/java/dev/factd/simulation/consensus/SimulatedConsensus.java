@@ -89,6 +89,10 @@ public final class SimulatedConsensus {
         changedGroupIds.add(groupId);
       }
 
+      /** A simulated disk has no damaged files. */
+      @Override
+      public void ignoreDamagedCopies(int groupId) {}
+
       @Override
       public List<Integer> listStoredGroupIds() {
         return List.copyOf(getDisk(nodeId).logs.keySet());

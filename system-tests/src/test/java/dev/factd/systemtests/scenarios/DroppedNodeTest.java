@@ -86,7 +86,8 @@ class DroppedNodeTest {
           .isInstanceOf(RetryableException.class);
 
       nodes.get(3).restart();
-      waitUntil("the voters exit", () -> nodes.subList(0, 3).stream().noneMatch(LocalNode::isAlive));
+      waitUntil(
+          "the voters exit", () -> nodes.subList(0, 3).stream().noneMatch(LocalNode::isAlive));
     }
   }
 

@@ -108,6 +108,10 @@ class RecoveryTest {
       client.define(createDefinition("quote", "copy"));
 
       members.forEach(LocalNode::kill);
+      survivor.restart("--force-members=0,1,3");
+      waitUntil("the flag is refused", () -> !survivor.isAlive());
+      assertThat(Files.readString(survivor.getLogFile()))
+          .contains("--force-members lists the nodes [1], which were removed or dropped");
       survivor.wipe();
       restartNodes(List.of(survivor));
       restartNodes(droppedNodes);
@@ -381,6 +385,31 @@ class RecoveryTest {
       assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
       client.define(createDefinition("quote", "copy"));
       assertThat(repairQuote(cluster, 1)).isGreaterThan(lostVersion);
+    }
+  }
+
+  @ConcurrentTest
+  void lossOfAShardWhoseReplicasAreAllDamagedCanBeAccepted() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      List<LocalNode> nodes = cluster.getProcesses().getNodes();
+      client.define(createDefinition("quote", "copy"));
+      for (LocalNode node : nodes) {
+        node.kill();
+        Files.writeString(node.getDataDirectory().resolve("groups/1/term"), "damaged");
+      }
+      restartNodes(nodes);
+      for (LocalNode node : nodes) {
+        waitUntil(
+            "the replica is set aside",
+            () -> Files.exists(node.getDataDirectory().resolve("damaged/1")));
+      }
+
+      restartNodes(nodes, "--force-members=0,1,2", "--accept-loss=0");
+
+      assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
+      assertThat(nodes.getFirst().getDataDirectory().resolve("damaged/1/term"))
+          .hasContent("damaged");
     }
   }
 
