@@ -34,9 +34,13 @@ a large cluster would stop every restart of it, until `--trust-disk` had recompu
 **Fix.** Voters that have all restarted wait for half of the learners, rounded up. A survivor never replies to a dropped node, so this detects every recovery that listed more than half of them.
 The manual says to list every node that has data.
 
+The first version deadlocked in `MembershipTest`, which wipes the only learner during a restart of all nodes: an empty node answers no query until a running group admits it. A learner whose
+heartbeat shows a new data directory now counts as a reply.
+
 **What remains.** A recovery on at most half of the learners, after which the voters and the other learners all return. They cannot tell that from a restart beside as many dead learners.
+A survivor that has been wiped since counts as such a learner.
 
 **Cost.** Availability: with exactly one learner, a restart of all voters waits while it is down, as it does while a voter is down. With two or more, one dead learner blocks nothing.
 The wait only removes behaviours, so the Spin model was not extended.
 
-**Tests.** `DroppedNodeTest.restartedVotersGiveNoAnswerAfterARecoveryOnALearner`, `DemotionTest.votersThatHaveAllRestartedWaitForHalfOfTheLearners`.
+**Tests.** `DroppedNodeTest.restartedVotersGiveNoAnswerAfterARecoveryOnALearner`, `DemotionTest.votersThatHaveAllRestartedWaitForHalfOfTheLearners`, `votersThatHaveAllRestartedAdmitAWipedLearner`.

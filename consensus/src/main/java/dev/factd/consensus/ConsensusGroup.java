@@ -53,6 +53,12 @@ public interface ConsensusGroup {
    */
   List<Integer> listOutgoingVoters();
 
+  /**
+   * Reports that {@code nodeId} runs on a new data directory. It answers no query until a running
+   * group admits it, so restarted voters must not wait for it as a learner.
+   */
+  void reportEmptyNode(int nodeId);
+
   /** Stops the replica and keeps its data. The state machine gets no further calls. */
   void close();
 

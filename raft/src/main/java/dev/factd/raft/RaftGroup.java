@@ -212,6 +212,11 @@ final class RaftGroup implements ConsensusGroup {
   }
 
   @Override
+  public void reportEmptyNode(int nodeId) {
+    runOnReplica(target -> target.onEmptyNode(nodeId));
+  }
+
+  @Override
   public List<Integer> listOutgoingVoters() {
     Replica openReplica = replica;
     return openReplica == null ? List.of() : openReplica.getLeadership().getOutgoingVoters();

@@ -115,6 +115,10 @@ final class RejoinDriver implements Rejoin.Host {
     return isAdmitted;
   }
 
+  void recordEmptyNode(int nodeId) {
+    getRejoin().recordEmptyNode(nodeId);
+  }
+
   void raiseLowerBound(LogPosition entry) {
     getRejoin().raiseLowerBound(entry);
     mayCampaign = getRejoin().isRestored();

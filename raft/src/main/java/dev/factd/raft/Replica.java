@@ -198,6 +198,10 @@ final class Replica {
     channel.failCallsTo(nodeId);
   }
 
+  void onEmptyNode(int nodeId) {
+    rejoin.recordEmptyNode(nodeId);
+  }
+
   void onPeerRefused(int nodeId) {
     elections.onProcessEnded(nodeId);
   }

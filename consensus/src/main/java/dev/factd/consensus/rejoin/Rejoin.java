@@ -81,6 +81,7 @@ public final class Rejoin {
   private final CommittedMembers knownMembers;
   private final Host host;
   private final Set<Integer> contacts = new TreeSet<>();
+  private final Set<Integer> emptyNodes = new TreeSet<>();
 
   /** For each fenced node, the id of the query whose reply lifts the fence. */
   private final Map<Integer, Long> fences = new TreeMap<>();
@@ -149,6 +150,11 @@ public final class Rejoin {
   /** Declares that the group is newer than this process, so this replica has forgotten nothing. */
   public void markNewGroup() {
     isNewGroup = knownMembers.isFoundingVoter(nodeId) && !override.isActive();
+  }
+
+  /** Records that {@code node} runs on a new data directory. A learner then counts as a reply. */
+  public void recordEmptyNode(int node) {
+    emptyNodes.add(node);
   }
 
   /** Advances timeouts and repeats queries. Call it at the start, and then at a fixed interval. */
@@ -500,25 +506,26 @@ public final class Rejoin {
     }
     Set<Integer> silentNodes = round.listSilentNodes(demotedVoters);
     if (!silentNodes.isEmpty()) {
-      return createSurvivorWait("the demoted nodes", silentNodes);
+      return new Wait(
+          "all voters have restarted; waiting for the demoted nodes "
+              + silentNodes
+              + ", which may have continued the cluster with --force-members; start them, with --trust-disk if they have lost their disks, or see --trust-disk for nodes that are gone",
+          silentNodes);
     }
     Set<Integer> learners = new TreeSet<>(newestState.membership().members().learners());
     learners.removeAll(demotedVoters);
     silentNodes = round.listSilentNodes(learners);
+    silentNodes.removeAll(emptyNodes);
     int missingCount = silentNodes.size() - learners.size() / 2;
-    return missingCount > 0
-        ? createSurvivorWait(missingCount + " of the nodes", silentNodes)
-        : null;
-  }
-
-  private static Wait createSurvivorWait(String subject, Set<Integer> nodeIds) {
-    return new Wait(
-        "all voters have restarted; waiting for "
-            + subject
-            + " "
-            + nodeIds
-            + ", which may have continued the cluster with --force-members; start them, with --trust-disk if they have lost their disks, or see --trust-disk for nodes that are gone",
-        nodeIds);
+    return missingCount <= 0
+        ? null
+        : new Wait(
+            "all voters have restarted; waiting for "
+                + missingCount
+                + " of the nodes "
+                + silentNodes
+                + ", which may have continued the cluster with --force-members; start them, or see --trust-disk for nodes that are gone",
+            silentNodes);
   }
 
   /** Empty voters that form a majority may only found a group, and only if no learner has a log. */

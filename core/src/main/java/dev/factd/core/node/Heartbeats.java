@@ -71,6 +71,9 @@ final class Heartbeats {
       member.openRootIfPermitted();
       return;
     }
+    if (!heartbeat.getHasCommittedLayout() && !member.hasJoined()) {
+      member.root.getGroup().reportEmptyNode(originId);
+    }
     member.memory.reports.recordReport(originId, heartbeat.getMemory(), heartbeat.getIsReady());
     member.directory.recordHeartbeat(originId, heartbeat);
     failureDetector.recordHeartbeat(originId, heartbeat);

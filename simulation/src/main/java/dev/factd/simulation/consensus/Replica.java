@@ -195,6 +195,11 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public void reportEmptyNode(int emptyNodeId) {
+    rejoin.recordEmptyNode(emptyNodeId);
+  }
+
+  @Override
   public List<Integer> listOutgoingVoters() {
     Members reported = applier.getReportedMembers();
     return reported == null ? List.of() : log.getLastMembership().listOmittedVoters(reported);

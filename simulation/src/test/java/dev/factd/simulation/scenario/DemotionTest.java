@@ -95,6 +95,21 @@ class DemotionTest {
     }
   }
 
+  @SeededTest
+  void votersThatHaveAllRestartedAdmitAWipedLearner(long seed) {
+    try (TestCluster context = TestCluster.startWithLearners(seed, 1)) {
+      List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
+      long version = putRate(context);
+      context.runFor(1_000);
+      List.of(0, 1, 2, 3).forEach(context.cluster::crashNode);
+      context.cluster.getConsensus().replaceDisk(3, new Disk());
+
+      startAndWaitUntilReady(context, 0, 1, 2, 3);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
   /** Neither disk shows the demotion, and node 0 has the only other copy of the write. */
   @SeededTest
   void demotedNodeAndOldDiskFormNoMajority(long seed) {
