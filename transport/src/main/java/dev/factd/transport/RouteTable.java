@@ -170,7 +170,8 @@ public final class RouteTable {
       answeredTicks.values().removeIf(tick -> tick < firstProbeTick);
       answeredTicks.forEach(
           (hopId, tick) -> {
-            if (tick - getAnsweredTick(nextHopId)
+            // A hop whose reply is older would be abandoned below, in every tick.
+            if (currentTick - tick <= PROBING_TICKS && tick - getAnsweredTick(nextHopId)
                 >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
               setNextHop(hopId);
             }

@@ -122,6 +122,17 @@ final class RouteTableTest {
     assertThat(tables.get(0).isSilent(1)).isFalse();
   }
 
+  @Test
+  void lateReplyThroughARelayDoesNotMakeTheRouteFlap() {
+    isLinkBroken = (senderId, _) -> senderId == 1;
+    runTicks(50);
+
+    tables.get(0).receiveProbe(1, 2, new RouteTable.Probe(true, 10));
+    runTicks(20);
+
+    assertThat(routeChangeCount).isZero();
+  }
+
   /** Returns the number of messages that were lost. */
   private int runTicks(int tickCount) {
     int lostCount = 0;
