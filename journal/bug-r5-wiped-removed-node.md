@@ -16,8 +16,15 @@ beside a demoted one. Spin passes with that rule (`SENDER_BARRIER REMOVED`, 4 en
 only one disk was lost. In the history above, all three nodes have the same disks and get the same messages. The first takes two ordinary faults. The second takes a partition that lasts a whole
 replacement, an old disk, an unreachable new voter, and the reuse of an id, which the manual forbids.
 
+**Second attempt.** Only time separates the two histories. A node admitted an empty one only within 30 s of its last barrier, unless it was one of two voters. A removal ended only once every
+remaining node had the newest layout, or after 45 s. The expected failure then passed, and so did the simulation's tests of moves, demotions and voter changes.
+
+It was not kept, because it breaks a promised recovery from ordinary faults. If two of three nodes are down for over 30 s, and one returns with an empty disk, the cluster waits for an operator
+(`wipedNodeRejoinsAfterALongOutageOfTwoNodes` fails). The remedy, `--trust-disk` on the empty node, would cause the same loss in the first history. A longer limit delays every removal beside a
+silent node by more than that limit, and the rule would be the only one whose safety depends on the rates of clocks.
+
 **Rejected.** Ending a removal only once all other voters know of it: `factd node remove` would wait for a silent voter until that counts as dead, and the fault would return then.
 
 **Cost.** None, because nothing has changed.
 
-**Tests.** `VoterChangeTest.nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode` is expected to fail. `DemotionTest.wipedNodeRejoinsWhileAnotherRestarts` has the other history.
+**Tests.** `VoterChangeTest.nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode` is expected to fail. `DemotionTest.wipedNodeRejoinsWhileAnotherRestarts` and `wipedNodeRejoinsAfterALongOutageOfTwoNodes` have the other history.

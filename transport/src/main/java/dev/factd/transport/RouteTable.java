@@ -171,8 +171,9 @@ public final class RouteTable {
       answeredTicks.forEach(
           (hopId, tick) -> {
             // A hop whose reply is older would be abandoned below, in every tick.
-            if (currentTick - tick <= PROBING_TICKS && tick - getAnsweredTick(nextHopId)
-                >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
+            if (currentTick - tick <= PROBING_TICKS
+                && tick - getAnsweredTick(nextHopId)
+                    >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
               setNextHop(hopId);
             }
           });

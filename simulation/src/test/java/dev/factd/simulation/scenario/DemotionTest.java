@@ -324,6 +324,22 @@ class DemotionTest {
     }
   }
 
+  @Test
+  void wipedNodeRejoinsAfterALongOutageOfTwoNodes() {
+    try (TestCluster context = new TestCluster(1)) {
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      long version = putRate(context);
+      context.cluster.crashNode(1);
+      context.cluster.crashNode(2);
+      context.runFor(40_000);
+      context.cluster.getConsensus().replaceDisk(2, new Disk());
+
+      startAndWaitUntilReady(context, 0, 1, 2);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
   /** Returns the version of a write that followed the demotion of node 2. */
   private static long restartBothVotersBesideAWipedNode(TestCluster context) {
     context.cluster.crashNode(2);
