@@ -89,7 +89,7 @@ public final class SimulatedConsensus {
         changedGroupIds.add(groupId);
       }
 
-      /** A simulated disk has no damaged files. */
+      // A simulated disk has no damaged files.
       @Override
       public void ignoreDamagedCopies(int groupId) {}
 
