@@ -1,5 +1,6 @@
 """A signal handler may close a client in the middle of a call on the same thread."""
 
+import gc
 import itertools
 import subprocess
 import sys
@@ -58,6 +59,8 @@ def interrupt_publish(publisher: Publisher, event_index: int) -> bool:
         if is_in_sdk and event in ("call", "c_return") and next(indexes) == event_index:
             raise KeyboardInterrupt
 
+    # The interpreter would ignore an interrupt in a finalizer.
+    gc.disable()
     try:
         sys.setprofile(raise_interrupt)
         publisher.publish("key", b"")
@@ -65,6 +68,7 @@ def interrupt_publish(publisher: Publisher, event_index: int) -> bool:
         return True
     finally:
         sys.setprofile(None)
+        gc.enable()
     return False
 
 

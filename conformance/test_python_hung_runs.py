@@ -35,6 +35,14 @@ def test_fact_that_hangs_for_any_inputs_is_refused_until_a_run_returns() -> None
     start_run(runs, 100, 0)
 
 
+@pytest.mark.parametrize("lease", [Lease(key="quote", parameters=b"other"), Lease(key="quote", function_index=1)])
+def test_run_with_another_definition_is_no_repetition(lease: Lease) -> None:
+    runs = HungRuns()
+    runs.add_run(hung_run := start_run(runs, 1, 0))
+    lease.inputs.extend(hung_run.lease.inputs)
+    runs.check_repetition(lease, FactContext(lease, 1, lambda keys, unread_indexes: []), 0)
+
+
 def test_comparison_reads_each_batch_of_the_hung_run_in_one_request() -> None:
     requests: list[list[str]] = []
 

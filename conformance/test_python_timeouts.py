@@ -2,10 +2,13 @@
 
 import math
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest.mock import Mock
 
 import grpc
 import pytest
 from factd import Client, ClientOptions
+from factd._cluster import Attempt
 from fakes import FakeNode
 from harness import TIMEOUT_S, wait_until
 
@@ -14,6 +17,17 @@ from harness import TIMEOUT_S, wait_until
 def test_timeout_beyond_the_range_of_grpc_deadlines(node: FakeNode, timeout_s: float) -> None:
     with ThreadPoolExecutor() as executor, Client(ClientOptions(node.address, timeout_s=timeout_s)) as client:
         assert executor.submit(client.get, "key").result(TIMEOUT_S).value == b"value"
+
+
+def test_call_that_ends_without_a_response_is_repeated(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    def read_no_response(attempt: Attempt[Any]) -> Any:
+        monkeypatch.undo()
+        attempt._future = Mock(result=lambda: None)
+        return attempt.read_response()
+
+    monkeypatch.setattr(Attempt, "read_response", read_no_response)
+    with Client(ClientOptions(node.address, timeout_s=TIMEOUT_S)) as client:
+        assert client.get("key").value == b"value"
 
 
 def test_timeout_that_is_no_number_is_refused() -> None:

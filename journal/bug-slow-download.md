@@ -8,6 +8,6 @@
 
 **Fix.** The 6 s start again when a probe is answered, however late, and when a topology poll takes 1 s. An isolated node answers polls at once.
 
-**Cost.** A client stays on an isolated node while its connection is congested, or has a round trip of 1 s or more.
+**Cost.** A client stays on an isolated node while its connection is congested, until [the node refuses a probe](bug-isolated-node-with-late-polls.md).
 
 **Test.** `PortForwardTest`.

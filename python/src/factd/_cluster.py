@@ -266,9 +266,13 @@ class Attempt(Generic[Response]):
         """Call it after the end. Raise FactdError for a failure, another cluster or an older recovery epoch."""
         identity, address = self._cluster.identity, self.connection.address
         try:
-            response = self._response_type.FromString(self._future.result())
+            payload = self._future.result()
         except grpc.RpcError as error:
             raise identity.convert_error(address, error, is_unary=True) from None
+        if payload is None:
+            # gRPC can report OK for a call whose channel was closed before it had read the response.
+            raise create_unavailable(f"{address}: the call ended without a response")
+        response = self._response_type.FromString(payload)
         if isinstance(response, Topology):
             # A node checks the uid of all other calls itself.
             identity.check_cluster_uid(address, response.cluster_uid, response.restore_revision)

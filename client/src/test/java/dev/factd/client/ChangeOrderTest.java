@@ -5,6 +5,7 @@ import static dev.factd.client.WriteTest.createOutcome;
 import static dev.factd.client.WriteTest.respond;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.protocol.Change;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -111,6 +113,22 @@ class ChangeOrderTest extends ClientTestBase {
     assertThat(deferredAttempt.request().getRequests(0).getPreviousSequencesList())
         .containsExactly(2L);
     assertThat(takePreviousSequences()).containsExactly(1L);
+  }
+
+  /** After a stall of the host, the second write may reach its own deadline first. */
+  @Test
+  void timeoutFailsASuccessorWithLessTimeLeft() {
+    Stream<Throwable> errors =
+        Stream.generate(
+            () -> {
+              var unused = client.withTimeout(Duration.ofMillis(400)).async().put("key", VALUE);
+              var second =
+                  client.withTimeout(Duration.ofMillis(600)).async().compareAndSet("key", 0, VALUE);
+              return catchThrowable(second::join);
+            });
+
+    assertThat(errors.limit(50).anyMatch(error -> error.toString().contains("together with")))
+        .isTrue();
   }
 
   @Test

@@ -92,6 +92,7 @@ public final class FakeCluster implements AutoCloseable {
   public volatile long leaderTerm;
   public volatile long revision = 100;
   public volatile boolean isAccessDenied;
+  public volatile boolean isRefusingReads;
   public volatile Duration topologyDelay = Duration.ZERO;
   private final Set<Integer> hiddenIds = ConcurrentHashMap.newKeySet();
   private final List<Server> servers = new CopyOnWriteArrayList<>();
@@ -250,7 +251,9 @@ public final class FakeCluster implements AutoCloseable {
     public void get(GetRequest request, StreamObserver<GetResponse> responses) {
       Uninterruptibles.sleepUninterruptibly(
           readDelays.getOrDefault(SERVING_ID.get(), Duration.ZERO));
-      if (!partitionedIds.contains(SERVING_ID.get())) {
+      if (isRefusingReads) {
+        responses.onError(Status.UNAVAILABLE.asException());
+      } else if (!partitionedIds.contains(SERVING_ID.get())) {
         respond(
             responses,
             GetResponse.newBuilder()

@@ -51,6 +51,18 @@ class PortForwardTest extends ClientTestBase {
     assertThat(future).succeedsWithin(Duration.ofSeconds(30));
   }
 
+  @Test
+  void nodeThatRefusesProbesIsLeftAlthoughItsPollsAreLate() throws Exception {
+    var unused =
+        connectClient(options).async().define(Definition.newBuilder().setKey("key").build());
+    var attempt = cluster.defines.takeExchange();
+    cluster.topologyDelay = Duration.ofSeconds(2);
+    cluster.isRefusingReads = true;
+
+    // No other node is reachable, so only the end of the connection causes another attempt.
+    assertThat(cluster.defines.takeExchange().request()).isEqualTo(attempt.request());
+  }
+
   /** Nodes 0 to 2 are the root voters, so a fourth node does not make a majority. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})

@@ -23,6 +23,19 @@ final class ProcessHistoryTest {
   }
 
   @Test
+  void processIdsIncreaseWithTheClock() {
+    for (int round = 0; round < 50; round++) {
+      long earlierId = ProcessHistory.createProcessId();
+      long endMillis = System.currentTimeMillis();
+      while (System.currentTimeMillis() <= endMillis) {
+        Thread.onSpinWait();
+      }
+
+      assertThat(ProcessHistory.createProcessId()).isGreaterThan(earlierId);
+    }
+  }
+
+  @Test
   void processWhoseClockHasGoneBackIsAdmittedAfterItsHello() throws ProtocolException {
     ProcessHistory history = new ProcessHistory();
     assertThat(history.admitProcess(2, 10)).isTrue();

@@ -23,6 +23,7 @@ import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -36,7 +37,7 @@ final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** An isolated node answers polls at once. After this count, the connection is congested. */
+  /** After this count without an answer to a poll, the connection may be congested. */
   private static final int LATE_POLL_TICK_COUNT = 5;
 
   private final Cluster cluster;
@@ -67,7 +68,11 @@ final class Endpoint {
   private final TickTimeout pollTimeout = new TickTimeout();
 
   private final TickTimeout isolationTimeout = new TickTimeout();
+
+  // How long the node has seemed isolated. A late poll restarts only the second count.
+  private int suspectedTickCount;
   private int isolatedTickCount;
+  private boolean isProbingIsolation;
   private int pollTickCount;
 
   /**
@@ -219,12 +224,10 @@ final class Endpoint {
     }
     isPolling = true;
     pollTickCount = 0;
-    // Behind a load balancer, one poll can hang while other calls keep the connection alive.
-    Duration timeout = Cluster.TICK_INTERVAL.multipliedBy(2L * pollTimeout.getTickCount());
     startCall(
         polledChannel,
         FactdGrpc.getGetTopologyMethod(),
-        CallOptions.DEFAULT.withDeadlineAfter(timeout),
+        CallOptions.DEFAULT.withDeadlineAfter(getPollDeadline()),
         GetTopologyRequest.getDefaultInstance(),
         (topology, status) -> {
           if (polledChannel.equals(channel)) {
@@ -264,16 +267,49 @@ final class Endpoint {
    */
   void checkIsolation(boolean isIsolated) {
     isolationTimeout.tick();
-    isolatedTickCount = isIsolated && isConnected ? isolatedTickCount + 1 : 0;
+    suspectedTickCount = isIsolated && isConnected ? suspectedTickCount + 1 : 0;
+    isolatedTickCount = Math.min(isolatedTickCount + 1, suspectedTickCount);
     if (isolatedTickCount > isolationTimeout.getTickCount()) {
-      isolationTimeout.recordExpiry();
-      disconnect(Status.UNAVAILABLE.withDescription("the node reaches no majority"));
+      leaveIsolatedNode();
+    } else if (suspectedTickCount > isolationTimeout.getTickCount() && !isProbingIsolation) {
+      probeIsolation();
     }
   }
 
   /** Records that a node has completed a barrier, however late the response was. */
   void recordBarrier() {
-    isolatedTickCount = 0;
+    suspectedTickCount = 0;
+  }
+
+  /** Congestion delays a probe, but only a node that cannot complete a barrier refuses it. */
+  private void probeIsolation() {
+    ManagedChannel probedChannel = channel;
+    isProbingIsolation = true;
+    callOnce(
+        nodeId,
+        FactdGrpc.getGetMethod(),
+        NodeHealth.PROBE,
+        getPollDeadline().toNanos(),
+        (response, status) -> {
+          isProbingIsolation = false;
+          if (response != null) {
+            recordBarrier();
+          } else if (status.getCode() == Status.Code.UNAVAILABLE
+              && Objects.equals(probedChannel, channel)
+              && suspectedTickCount > isolationTimeout.getTickCount()) {
+            leaveIsolatedNode();
+          }
+        });
+  }
+
+  private void leaveIsolatedNode() {
+    isolationTimeout.recordExpiry();
+    disconnect(Status.UNAVAILABLE.withDescription("the node reaches no majority"));
+  }
+
+  /** Behind a load balancer, one poll can hang while other calls keep the connection alive. */
+  private Duration getPollDeadline() {
+    return Cluster.TICK_INTERVAL.multipliedBy(2L * pollTimeout.getTickCount());
   }
 
   /** Ends the connection and its calls, and connects again after a delay. */
