@@ -1,22 +1,52 @@
 """The timeouts and retries of the Python SDK's calls."""
 
 import math
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from unittest.mock import Mock
 
 import grpc
 import pytest
-from factd import Client, ClientOptions
+from factd import Client, ClientOptions, FactStatus, Function, NoticeBatch, PermanentError, Worker
 from factd._cluster import Attempt
 from fakes import FakeNode
-from harness import TIMEOUT_S, wait_until
+from harness import TIMEOUT_S, Cluster, wait_until
 
 
 @pytest.mark.parametrize("timeout_s", [math.inf, 1e10])
 def test_timeout_beyond_the_range_of_grpc_deadlines(node: FakeNode, timeout_s: float) -> None:
     with ThreadPoolExecutor() as executor, Client(ClientOptions(node.address, timeout_s=timeout_s)) as client:
         assert executor.submit(client.get, "key").result(TIMEOUT_S).value == b"value"
+
+
+def test_consumer_waits_for_its_handler_with_unlimited_timeouts(node: FakeNode) -> None:
+    has_started, has_returned = threading.Event(), threading.Event()
+
+    def handle_batch(batch: NoticeBatch) -> None:
+        has_started.set()
+        consumer.wait_for_termination(math.inf)
+        has_returned.set()
+
+    with Client(ClientOptions(node.address, timeout_s=math.inf)) as client:
+        consumer = client.consume("name", handle_batch)
+        node.outbox.send_notices(1)
+        assert has_started.wait(TIMEOUT_S)
+        consumer.close()
+        assert has_returned.is_set()
+
+
+def test_worker_and_lookup_with_unlimited_timeouts(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    for variable in ("FACTD_ENDPOINTS", "FACTD_CA_FILE", "FACTD_TOKEN_FILE"):
+        monkeypatch.setenv(variable, cluster.environment[variable])
+    function = Function(name, lambda context: b"value", timeout_s=math.inf)
+    with Client() as client, Worker([function], lease_s=math.inf, shutdown_timeout_s=math.inf):
+        client.define(name, name)
+        assert client.lookup(name, wait_s=TIMEOUT_S).status == FactStatus.FACT_STATUS_VALID
+        with pytest.raises(PermanentError, match="wait_ms"):
+            client.lookup(name, wait_s=math.inf)
 
 
 def test_call_that_ends_without_a_response_is_repeated(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:

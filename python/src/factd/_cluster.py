@@ -14,6 +14,7 @@ import grpc
 from google.protobuf.message import Message
 
 from factd._connection import ClusterIdentity, Connection
+from factd._limits import clamp_timeout
 from factd.errors import FactdError, PermanentError, create_unavailable
 from factd.options import ClientOptions
 from factd.v1.cluster_pb2 import GetTopologyRequest, Topology
@@ -28,8 +29,6 @@ _CONNECT_TIMEOUT_S = 20
 _SLOW_CONNECTION_GRACE_S = 3
 _CLOSE_TIMEOUT_S = 1
 _POLL_INTERVAL_S = 1
-# About 3 years. gRPC's deadline overflows after the year 2262, and then expires at once.
-_MAX_TIMEOUT_S = 1e8
 
 Response = TypeVar("Response", bound=Message)
 
@@ -77,7 +76,7 @@ class Cluster:
             raise PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the client is closed")
 
     def compute_deadline(self, wait_s: float = 0) -> float:
-        return time.monotonic() + min(self.options.timeout_s + wait_s, _MAX_TIMEOUT_S)
+        return time.monotonic() + clamp_timeout(self.options.timeout_s + wait_s)
 
     def probe_node(self, address: str, node_id: int | None = None) -> None:
         """Raise FactdError unless `address` answers, on behalf of `node_id` if that is set."""

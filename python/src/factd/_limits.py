@@ -1,5 +1,7 @@
-"""The size limits of the API, and batches that stay within them."""
+"""The limits of the API's sizes and times, and batches that stay within them."""
 
+import math
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
@@ -11,8 +13,21 @@ MAX_REQUEST_BYTES = 8 << 20
 MAX_MESSAGE_BYTES = 64 << 20
 BATCH_COUNT = 4096
 BATCH_BYTES = 1 << 20
+# About 3 years, or less if the platform's locks require it. gRPC's deadline overflows after the year 2262.
+_MAX_TIMEOUT_S = min(1e8, threading.TIMEOUT_MAX)
+_MAX_UINT32 = (1 << 32) - 1
 
 Item = TypeVar("Item")
+
+
+def clamp_timeout(timeout_s: float) -> float:
+    """Return a timeout that gRPC, locks and `Thread.join` accept, even for `math.inf`."""
+    return min(timeout_s, _MAX_TIMEOUT_S)
+
+
+def convert_to_milliseconds(duration_s: float) -> int:
+    """Return the value of a uint32 field: rounded up, and at most about 49 days."""
+    return math.ceil(min(duration_s * 1000, _MAX_UINT32))
 
 
 def check_key(key: str) -> None:

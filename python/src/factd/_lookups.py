@@ -1,6 +1,5 @@
 """Lookups, whose keys a node can refuse one by one."""
 
-import math
 import time
 from collections.abc import Sequence
 
@@ -8,6 +7,7 @@ from google.protobuf.message import Message
 
 from factd._calls import Call
 from factd._cluster import Cluster
+from factd._limits import convert_to_milliseconds
 from factd.errors import PermanentError, create_error
 from factd.v1.facts_pb2 import FactStatus, LookupRequest, LookupResponse, LookupResult
 
@@ -59,5 +59,5 @@ class _LookupCall(Call[LookupResponse]):
         self._wait_deadline = wait_deadline
 
     def _send_attempt(self, address: str, request: Message) -> LookupResponse:
-        self._request.wait_ms = max(0, math.ceil((self._wait_deadline - time.monotonic()) * 1000))
+        self._request.wait_ms = convert_to_milliseconds(max(0, self._wait_deadline - time.monotonic()))
         return super()._send_attempt(address, self._request)

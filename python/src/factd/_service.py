@@ -4,6 +4,7 @@ import threading
 from abc import ABC, abstractmethod
 from typing import Self
 
+from factd._limits import clamp_timeout
 from factd._streams import LOGGER
 
 
@@ -30,7 +31,7 @@ class Service(ABC):
 
     def wait_for_termination(self, timeout_s: float | None = None) -> bool:
         """Return True once closed, or False after `timeout_s`. Raise the error that stopped it, if any."""
-        has_stopped = self._termination.event.wait(timeout_s)
+        has_stopped = self._termination.event.wait(None if timeout_s is None else clamp_timeout(timeout_s))
         if self._termination.error:
             raise self._termination.error
         return has_stopped

@@ -1,6 +1,5 @@
 """The blocking client."""
 
-import math
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack
@@ -8,7 +7,7 @@ from typing import Self, TypeVar
 
 from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
-from factd._limits import check_value, split_into_batches
+from factd._limits import check_value, convert_to_milliseconds, split_into_batches
 from factd._lookups import look_up_batch
 from factd._signals import run_close
 from factd._writes import Writer
@@ -216,7 +215,7 @@ class Client:
         deadline = time.monotonic() + timeout_s
         while True:
             wait_s = min(_REPAIR_POLL_S, max(0, deadline - time.monotonic()))
-            request = WaitForRepairsRequest(revision=revision, wait_ms=math.ceil(wait_s * 1000))
+            request = WaitForRepairsRequest(revision=revision, wait_ms=convert_to_milliseconds(wait_s))
             progress = send_read(
                 self._cluster, "WaitForRepairs", request, RepairProgress, self._cluster.compute_deadline(wait_s)
             )

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 
 from factd._cluster import Cluster
+from factd._limits import clamp_timeout
 from factd._service import Service, Termination
 from factd._shards import list_split_shards
 from factd._streams import Stream, StreamSet
@@ -32,7 +33,7 @@ class NoticeConsumer(Service):
         self._delivered_versions: dict[int, int] = {}
         self._termination = Termination(f"the consumer of subscription {subscription!r}")
         self._handler = handler
-        self._close_timeout_s = cluster.options.timeout_s
+        self._close_timeout_s = clamp_timeout(cluster.options.timeout_s)
         self._receiver = _Receiver(subscription, self._termination)
         self._streams = StreamSet(cluster, "Consume", self._receiver, to_every_node=True)
         self._thread = threading.Thread(target=self._handle_batches, name="factd-consumer", daemon=True)

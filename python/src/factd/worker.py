@@ -1,6 +1,5 @@
 """A worker, which runs functions on a pool of threads."""
 
-import math
 import os
 import secrets
 import time
@@ -12,7 +11,7 @@ from functools import partial
 from factd._cluster import Cluster
 from factd._dispatcher import Dispatcher, Task
 from factd._hung_runs import HungRun, HungRuns
-from factd._limits import check_value
+from factd._limits import check_value, clamp_timeout, convert_to_milliseconds
 from factd._service import Service, Termination
 from factd._streams import RateLimitedLog, StreamSet, start_thread
 from factd.context import FactContext
@@ -73,18 +72,18 @@ class Worker(Service):
             raise ValueError(f"slots must be positive, got {slots}")
         offers = [
             FunctionOffer(
-                function=function.name, version=function.version, timeout_ms=math.ceil(function.timeout_s * 1000)
+                function=function.name, version=function.version, timeout_ms=convert_to_milliseconds(function.timeout_s)
             )
             for function in self._functions
         ]
         hello = WorkerHello(
             worker_name=name or f"worker-{os.getpid()}",
             functions=offers,
-            lease_ms=math.ceil(lease_s * 1000),
+            lease_ms=convert_to_milliseconds(lease_s),
             reports_starts=True,
             worker_id=secrets.randbits(64),
         )
-        self._shutdown_timeout_s = shutdown_timeout_s
+        self._shutdown_timeout_s = clamp_timeout(shutdown_timeout_s)
         self._failure_log = RateLimitedLog(interval_s=10)
         self._termination = Termination(f"worker {hello.worker_name!r}")
         self._cluster = Cluster(options)
