@@ -293,7 +293,7 @@ public final class Rejoin {
               : "");
     }
     if (isForced() && round.listSilentNodes(listParticipants()).isEmpty() && isLogLost()) {
-      return "no node that --force-members lists has a log, but the shard had one; put a disk back, restore a backup, or see --accept-loss";
+      return "no node that --force-members lists has a log, but the group had one; put a disk back, restore a backup, or for a shard see --accept-loss";
     }
     if (isForced()) {
       return "waiting for the log positions of nodes "

@@ -118,10 +118,15 @@ public final class RootReplica implements StateMachine {
     // A survivor that this layout lacks may have the most recent log.
     Set<Integer> learners = new HashSet<>(members.learners());
     survivors.stream().filter(id -> !members.voters().contains(id)).forEach(learners::add);
+    // Only a root log commits a layout or opens a shard, so empty replicas must not found it again.
+    boolean hadLog =
+        Layouts.isCommitted(layout)
+            || environment.getConsensusFactory().listStoredGroupIds().stream()
+                .anyMatch(groupId -> groupId != LeaderDirectory.ROOT_GROUP);
     CommittedMembers knownMembers =
         new CommittedMembers(
             new Members(members.voters(), List.copyOf(learners)),
-            LogPosition.EMPTY,
+            hadLog ? new LogPosition(1, 1) : LogPosition.EMPTY,
             List.of(),
             layout.getReplicaCount(),
             // No shard serves without a barrier, so only this group must rule out a recovery.

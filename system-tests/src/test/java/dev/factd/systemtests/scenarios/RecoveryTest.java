@@ -281,6 +281,29 @@ class RecoveryTest {
     }
   }
 
+  @ConcurrentTest
+  void emptyRootReplicaBesideItsShardsFoundsNoNewGroup() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      List<LocalNode> nodes = cluster.getProcesses().getNodes();
+      LocalNode node = nodes.getFirst();
+      cluster.getClient().put("rate", encodeNumber(1));
+      node.kill();
+      Path rootDirectory = node.getDataDirectory().resolve("groups/0");
+      Path copy = Files.move(rootDirectory, directory.resolve("root-copy"));
+
+      restartNodes(nodes);
+      waitForStatusText(node, "the root group: most voters have an empty disk");
+      restartNodes(nodes, "--force-members=0");
+      waitForStatusText(node, "the root group: " + EMPTY_SHARD_TEXT);
+
+      node.kill();
+      MoreFiles.deleteRecursively(rootDirectory);
+      Files.move(copy, rootDirectory);
+      restartNodes(nodes);
+      assertThat(cluster.getClient().get("rate").getValue()).isEqualTo(encodeNumber(1));
+    }
+  }
+
   /** The trusted shard may have lost a definition that a fact of another shard has read. */
   @ConcurrentTest
   void trustedShardBesideAnEmptyRootReplicaMakesEveryFactStale() throws Exception {
