@@ -77,6 +77,7 @@ tests:
       - { series: 'factd_subscription_blocking{subscription="audit"}', values: 1x20 }
       - { series: 'factd_outbox_bytes{shard="0"}', values: 100x20 }
       - { series: 'factd_outbox_quota_bytes{shard="0"}', values: 100x20 }
+      - { series: 'factd_disk_stalled{instance="a"}', values: 1x20 }
       - { series: 'factd_disk_free_bytes{instance="a"}', values: 10x20 }
       - { series: 'factd_disk_size_bytes{instance="a"}', values: 100x20 }
       - { series: 'factd_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x20 }
@@ -99,5 +100,6 @@ tests:
           - { labels: '{alertname="FactdSubscriberAbsent"}', value: 1 }
           - { labels: '{alertname="FactdOutboxFilling"}', value: 1 }
           - { labels: '{alertname="FactdRepairsBlocked"}', value: 1 }
+          - { labels: '{alertname="FactdDiskStalled"}', value: 1 }
           - { labels: '{alertname="FactdDiskFilling"}', value: 1 }
           - { labels: '{alertname="FactdCertificateExpiring"}', value: 1 }

@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: "Subscription {{ $labels.subscription }} has filled an outbox, and repairs have stopped."
 
+      - alert: FactdDiskStalled
+        expr: factd_disk_stalled == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A write or sync on {{ $labels.instance }} does not return."
+
       - alert: FactdDiskFilling
         expr: factd_disk_free_bytes / factd_disk_size_bytes < 0.15
         for: 5m

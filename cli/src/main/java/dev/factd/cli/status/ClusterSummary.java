@@ -45,8 +45,17 @@ public final class ClusterSummary {
     return (int) getNodeMaximum(status -> status.getTopology().getShardsCount());
   }
 
+  /** The layout may lack these shards, if a recovery has lost their split. */
+  IntStream streamLostShards() {
+    return statuses.stream()
+        .flatMap(status -> status.getTopology().getLostShardsList().stream())
+        .mapToInt(Integer::intValue)
+        .distinct();
+  }
+
   public List<Integer> getLeaderlessShards() {
-    return IntStream.range(0, getShardCount())
+    return IntStream.concat(IntStream.range(0, getShardCount()), streamLostShards())
+        .distinct()
         .filter(shard -> !leadersByShard.containsKey(shard))
         .boxed()
         .toList();

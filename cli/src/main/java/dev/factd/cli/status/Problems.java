@@ -12,7 +12,6 @@ import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Names whatever blocks progress. */
@@ -29,11 +28,8 @@ final class Problems {
       problems.add(
           "Shards " + summary.getLeaderlessShards() + " have no leader, so their repairs wait.");
     }
-    summary.getReports().stream()
-        .map(NodeReport::status)
-        .filter(Objects::nonNull)
-        .flatMap(status -> status.getTopology().getLostShardsList().stream())
-        .distinct()
+    summary
+        .streamLostShards()
         .forEach(
             shard ->
                 problems.add(
@@ -90,6 +86,9 @@ final class Problems {
     }
     if (!status.getMemoryWait().isEmpty()) {
       problems.add(status.getMemoryWait() + ". Delete data, add nodes or raise that limit.");
+    }
+    if (status.getIsDiskStalled()) {
+      problems.add(node + " has a stalled disk: a write or sync does not return.");
     }
     if (status.getDegradation() != Degradation.DEGRADATION_NONE) {
       problems.add(

@@ -44,6 +44,19 @@ class ClusterSummaryTest {
   }
 
   @Test
+  void lostShardOutsideTheLayoutAndStalledDiskAreProblems() throws IOException {
+    String status =
+        """
+        is_ready: true is_disk_stalled: true root { is_leader: true }
+        topology { shards {} lost_shards: 1 } shards { leader { scanned_revision: 5 } }
+        """;
+    ClusterSummary summary = new ClusterSummary(List.of(parseReport(0, status)));
+    assertThat(summary.getLeaderlessShards()).containsExactly(1);
+    assertThat(summary.isEveryFactValid(5)).isFalse();
+    assertThat(Problems.findProblems(summary)).anyMatch(text -> text.contains("a stalled disk"));
+  }
+
+  @Test
   void commitCounterRestartsWithEachTerm() throws IOException {
     ClusterSummary previous = summarizeLeader(1, "commit_count: 100");
     assertThat(summarizeLeader(1, "commit_count: 130").countCommitsSince(previous)).isEqualTo(30);

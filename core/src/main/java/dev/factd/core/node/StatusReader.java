@@ -83,6 +83,7 @@ final class StatusReader {
                       .setIsReady(member.isReady())
                       .setRelease(Release.VERSION)
                       .setDegradation(member.health.getReport().getDegradation())
+                      .setIsDiskStalled(member.health.isDiskStalled())
                       .setLookups(member.lookups.getStatistics())
                       .addAllShards(shards)
                       .setMemoryShortage(

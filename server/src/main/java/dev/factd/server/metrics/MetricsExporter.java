@@ -26,6 +26,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,10 +85,18 @@ public final class MetricsExporter {
     addGauge("held_writes", tags, status.getHeldWriteCount(), "Writes that coalescing holds now");
     addCounter("write_holds", tags, status.getTotalHeldWriteCount(), "Writes that were held");
     addCounter("write_hold_seconds", tags, status.getTotalHeldMs() / 1e3, "Total hold time");
-    for (int shard = 0; shard < status.getTopology().getShardsCount(); shard++) {
-      addFlag(
-          "shard_exists", Tags.of("group", "shard-" + shard), true, "The cluster has this shard");
-    }
+    addFlag("disk_stalled", tags, status.getIsDiskStalled(), "A write or sync does not return");
+    Stream.concat(
+            IntStream.range(0, status.getTopology().getShardsCount()).boxed(),
+            status.getTopology().getLostShardsList().stream())
+        .distinct()
+        .forEach(
+            shard ->
+                addFlag(
+                    "shard_exists",
+                    Tags.of("group", "shard-" + shard),
+                    true,
+                    "The cluster has this shard"));
     addReplica("root", status.getRoot());
     status.getShardsList().forEach(this::addShard);
     addLookups(status.getLookups());

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 final class MetricsExporterTest {
   private static final String STATUS =
       """
-      is_ready: true total_held_ms: 1500 root { applied_index: 9 } topology { shards {} }
+      is_ready: true total_held_ms: 1500 root { applied_index: 9 } topology { shards {} lost_shards: 5 }
+      is_disk_stalled: true
       shards { shard: 2 outbox_bytes: 70 outbox_quota_bytes: 100
         leader { stale_count: 12 blocking_subscription: "audit"
           rejection_counts { key: "OUTCOME_LEASE_EXPIRED" value: 3 }
@@ -31,6 +32,8 @@ final class MetricsExporterTest {
         .contains(
             "factd_ready 1.0",
             "factd_shard_exists{group=\"shard-0\"} 1.0",
+            "factd_shard_exists{group=\"shard-5\"} 1.0",
+            "factd_disk_stalled 1.0",
             "factd_lookups_total{status=\"VALID\"} 7.0",
             "factd_lookup_duration_seconds_bucket{le=\"5.0E-4\"} 5",
             "factd_lookup_duration_seconds_bucket{le=\"+Inf\"} 7",

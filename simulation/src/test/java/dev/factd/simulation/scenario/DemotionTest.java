@@ -222,6 +222,7 @@ class DemotionTest {
       context.runFor(10_000);
 
       assertThat(nodeIds).allMatch(nodeId -> getStatus(context, nodeId).getIsReady());
+      assertThat(nodeIds).allMatch(nodeId -> getStatus(context, nodeId).getIsDiskStalled());
       assertVoters(context, 0, 1, 2);
     }
   }
