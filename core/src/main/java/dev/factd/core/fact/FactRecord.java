@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * uses an instance. The encoding is:
  *
  * <ol>
- *   <li>the flags: stale mark, withdrawn and annotated;
+ *   <li>the flags: stale mark, withdrawn, annotated and unique revision;
  *   <li>the definition: key, function, parameters, revision;
  *   <li>the last commit: version, its distance from the value's version, depth, validated revision,
  *       value, listed closure, token;
@@ -42,6 +42,12 @@ public final class FactRecord {
   static final int STALE_MARK_FLAG = 1;
   private static final int WITHDRAWN_FLAG = 2;
   private static final int ANNOTATED_FLAG = 4;
+
+  /**
+   * Every later change has a revision above the commit's validated revision. A commit without the
+   * flag may precede a recovery under release 0.3.0, which issued lost revisions again.
+   */
+  static final int UNIQUE_REVISION_FLAG = 8;
 
   /** Receives closure entries. Returning true ends the search. */
   private interface EntryPredicate {
@@ -273,7 +279,7 @@ public final class FactRecord {
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
   public long findChangedEntry(EvidenceTable evidence) {
     // Every entry was current at validatedRevision.
-    boolean checksDefinitions = evidence.getNewestDefinitionRevision() > validatedRevision;
+    boolean checksDefinitions = (bytes[0] & UNIQUE_REVISION_FLAG) == 0 || evidence.getNewestDefinitionRevision() > validatedRevision;
     long changedHash = getListedClosure().findChangedEntry(evidence, checksDefinitions);
     return changedHash != 0 || !checksDefinitions
         ? changedHash

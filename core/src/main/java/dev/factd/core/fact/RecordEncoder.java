@@ -65,14 +65,15 @@ public final class RecordEncoder {
   }
 
   public FactRecord commit(FactRecord record, Commit commit) {
-    writer.writeVarint(0).writeRaw(record.getBytes(), 1, record.commitOffset - 1);
+    writer.writeVarint(FactRecord.UNIQUE_REVISION_FLAG).writeRaw(record.getBytes(), 1, record.commitOffset - 1);
     return writeCommit(record.getHash(), commit);
   }
 
   /** Copies what a dependent needs from a current record: no definition, token or inputs. */
   public FactRecord copyResult(FactRecord record) {
     record.addClosureTo(closureBuilder);
-    writeDefinition(0, Definition.getDefaultInstance(), 0);
+    int flags = record.getBytes()[0] & FactRecord.UNIQUE_REVISION_FLAG;
+    writeDefinition(flags, Definition.getDefaultInstance(), 0);
     return writeCommit(
         record.getHash(),
         new Commit(

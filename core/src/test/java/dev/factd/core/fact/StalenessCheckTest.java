@@ -125,26 +125,28 @@ class StalenessCheckTest {
 
   /** Release 0.3.0 issued the revisions of lost root entries again. */
   @Test
-  @ExpectedToFail(
-      value = "a commit counts as validated against every definition up to its revision",
-      withExceptions = OpenBugException.class)
   void invalidationWithAReusedRevisionMakesTheFactStale() {
     EvidenceTable evidence = new EvidenceTable();
     RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
     Closure closure = readClosure(evidence, List.of(FACT_HASH));
     long lostRevision = 200;
-    FactRecord record =
+    byte[] bytes =
         encoder.commit(
             encoder.create(FACT_HASH, definition, 0),
             new RecordEncoder.Commit(
-                1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of()));
+                1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of())).getBytes();
+    // The commits of that release have no flags.
+    bytes[0] = 0;
+    FactRecord record = new FactRecord(FACT_HASH, bytes, Dictionary.EMPTY);
+    FactRecord copy = encoder.copyResult(record);
     FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
     assertThat(store.isCurrent(record)).isTrue();
 
     changeKey(evidence, FACT_HASH);
 
-    assertBugIsFixed(() -> assertThat(store.isCurrent(record)).isFalse());
+    assertThat(store.isCurrent(record)).isFalse();
+    assertThat(store.isCurrent(copy)).isFalse();
   }
 
   private static Closure readClosure(EvidenceTable evidence, List<Long> hashes) {
