@@ -279,7 +279,9 @@ public final class FactRecord {
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
   public long findChangedEntry(EvidenceTable evidence) {
     // Every entry was current at validatedRevision.
-    boolean checksDefinitions = (bytes[0] & UNIQUE_REVISION_FLAG) == 0 || evidence.getNewestDefinitionRevision() > validatedRevision;
+    boolean checksDefinitions =
+        (bytes[0] & UNIQUE_REVISION_FLAG) == 0
+            || evidence.getNewestDefinitionRevision() > validatedRevision;
     long changedHash = getListedClosure().findChangedEntry(evidence, checksDefinitions);
     return changedHash != 0 || !checksDefinitions
         ? changedHash

@@ -65,7 +65,9 @@ public final class RecordEncoder {
   }
 
   public FactRecord commit(FactRecord record, Commit commit) {
-    writer.writeVarint(FactRecord.UNIQUE_REVISION_FLAG).writeRaw(record.getBytes(), 1, record.commitOffset - 1);
+    writer
+        .writeVarint(FactRecord.UNIQUE_REVISION_FLAG)
+        .writeRaw(record.getBytes(), 1, record.commitOffset - 1);
     return writeCommit(record.getHash(), commit);
   }
 

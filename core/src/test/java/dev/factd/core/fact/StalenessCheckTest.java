@@ -1,7 +1,6 @@
 package dev.factd.core.fact;
 
 import static dev.factd.core.root.TestEvidence.changeKey;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,7 +8,6 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.TestEvidence;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
-import dev.factd.testsupport.OpenBugException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +18,6 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks that skip entries of a closure agree with a check of every entry. */
 class StalenessCheckTest {
@@ -132,10 +129,12 @@ class StalenessCheckTest {
     Closure closure = readClosure(evidence, List.of(FACT_HASH));
     long lostRevision = 200;
     byte[] bytes =
-        encoder.commit(
-            encoder.create(FACT_HASH, definition, 0),
-            new RecordEncoder.Commit(
-                1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of())).getBytes();
+        encoder
+            .commit(
+                encoder.create(FACT_HASH, definition, 0),
+                new RecordEncoder.Commit(
+                    1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of()))
+            .getBytes();
     // The commits of that release have no flags.
     bytes[0] = 0;
     FactRecord record = new FactRecord(FACT_HASH, bytes, Dictionary.EMPTY);

@@ -112,7 +112,9 @@ class ReplicaManagerTest {
 
     createManager(new LocalShards()).updateReplicas();
 
-    assertThat(calls).containsExactly("openGroup 1", "forceMembersAtOpen 2", "ignoreDamagedCopies 2", "openGroup 2");
+    assertThat(calls)
+        .containsExactly(
+            "openGroup 1", "forceMembersAtOpen 2", "ignoreDamagedCopies 2", "openGroup 2");
   }
 
   private void adoptLayout(ClusterLayout next) {
