@@ -10,16 +10,27 @@ public final class FactGroups {
   private static final int MAX_CAUSE_COUNT = 100;
   private static final String OTHER_CAUSES = "other causes";
 
-  private record GroupKey(String function, FactStatus status, RepairState state, String cause) {}
+  private record GroupKey(
+      String function,
+      FactStatus status,
+      RepairState state,
+      String cause,
+      boolean isDependenceUnknown) {}
 
   private final Map<GroupKey, FactGroup.Builder> groups = new LinkedHashMap<>();
 
   public void addGroup(FactGroup group) {
     GroupKey key =
         new GroupKey(
-            group.getFunction(), group.getStatus(), group.getRepairState(), group.getCause());
+            group.getFunction(),
+            group.getStatus(),
+            group.getRepairState(),
+            group.getCause(),
+            group.getIsDependenceUnknown());
     if (groups.size() >= MAX_CAUSE_COUNT && !key.cause().isEmpty() && !groups.containsKey(key)) {
-      key = new GroupKey(key.function(), key.status(), key.state(), OTHER_CAUSES);
+      key =
+          new GroupKey(
+              key.function(), key.status(), key.state(), OTHER_CAUSES, key.isDependenceUnknown());
     }
     FactGroup.Builder sum =
         groups.computeIfAbsent(key, added -> group.toBuilder().setCause(added.cause()).setCount(0));

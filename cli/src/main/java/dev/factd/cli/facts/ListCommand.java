@@ -109,7 +109,11 @@ public class ListCommand extends ClientCommand {
         + "  "
         + ProtoJson.formatEnum(fact.getStatus().getValueDescriptor())
         + (detail.isEmpty() ? "" : "  " + Text.escapeControls(detail))
-        + (fact.getIsDependenceUnknown() ? "  (dependence unknown)" : "");
+        + formatDependence(fact.getIsDependenceUnknown());
+  }
+
+  private static String formatDependence(boolean isUnknown) {
+    return isUnknown ? "  (dependence unknown)" : "";
   }
 
   private String formatGroups(List<FactGroup> groups) {
@@ -125,7 +129,8 @@ public class ListCommand extends ClientCommand {
               ProtoJson.formatEnum(group.getStatus().getValueDescriptor()),
               group.getFunction(),
               group.getExampleKey(),
-              formatCause(group.getRepairState(), group.getCause())));
+              formatCause(group.getRepairState(), group.getCause())
+                  + formatDependence(group.getIsDependenceUnknown())));
     }
     return (isSummary ? "" : "\n") + Text.formatTable(rows);
   }

@@ -189,6 +189,7 @@ final class FactLister {
             .setFunction(fact.getFunction())
             .setStatus(fact.getStatus())
             .setCount(1)
+            .setIsDependenceUnknown(fact.getIsDependenceUnknown())
             .setExampleKey(fact.getKey());
     if (fact.getStatus() == FactStatus.FACT_STATUS_FAILED) {
       return group

@@ -1,5 +1,6 @@
 package dev.factd.core.memory;
 
+import com.google.common.primitives.Ints;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,6 +17,9 @@ public final class HeapBudgets {
   private static final long MAX_REQUEST_BYTES = 256 << 20;
   private static final int HINT_DIVISOR = 16;
   private static final int LEASE_DIVISOR = 8;
+  private static final int CACHE_DIVISOR = 8;
+  private static final long MIN_CACHE_BYTES = 128 << 10;
+  private static final long MAX_CACHE_BYTES = 8 << 20;
   private static final int RESULT_DIVISOR = 32;
   private static final long MAX_RESULT_BYTES = 1L << 30;
   private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
@@ -43,6 +47,21 @@ public final class HeapBudgets {
   /** Returns the bytes that one shard's leases may use for their inputs and expected results. */
   public long getMaxLeaseBytes() {
     return heapBytes / LEASE_DIVISOR / replicaCount;
+  }
+
+  /**
+   * Returns the size of a shard leader's largest cache. Its other caches take fractions of that.
+   */
+  public long getMaxCacheBytes() {
+    return Math.clamp(heapBytes / CACHE_DIVISOR / replicaCount, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
+  }
+
+  /**
+   * Returns the weight of {@code byteCount} in a cache whose fixed capacity suits a large heap. It
+   * grows as {@link #getMaxCacheBytes} shrinks.
+   */
+  public int weighCacheEntry(int byteCount) {
+    return Ints.saturatedCast(byteCount * MAX_CACHE_BYTES / getMaxCacheBytes());
   }
 
   /** Returns the number of tasks that the node's leaders may have together. */

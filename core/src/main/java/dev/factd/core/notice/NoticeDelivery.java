@@ -9,6 +9,7 @@ import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.NoticeBatcher;
 import dev.factd.core.log.TermLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NoticeBatch;
@@ -59,12 +60,7 @@ public final class NoticeDelivery {
   private final Set<NoticeFeed> pausedFeeds = new LinkedHashSet<>();
 
   // Decoded batches by the version that precedes them, so that subscriptions share one copy.
-  private final LoadingCache<Long, NoticeBatch> batches =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(CACHE_BYTES)
-          .<Long, NoticeBatch>weigher((_, batch) -> batch.getSerializedSize())
-          .build(CacheLoader.from(this::readBatchAfter));
+  private final LoadingCache<Long, NoticeBatch> batches;
   private long windowBytes = MAX_WINDOW_BYTES;
   private int sendBudget = MAX_SENDS_PER_TICK;
 
@@ -82,7 +78,8 @@ public final class NoticeDelivery {
       long quotaBytes,
       ConsumerRegistry registry,
       LongSupplier flushIntervalNanos,
-      LeadershipCheck leadership) {
+      LeadershipCheck leadership,
+      HeapBudgets budgets) {
     this.shard = shard;
     this.loop = loop;
     this.log = log;
@@ -91,6 +88,13 @@ public final class NoticeDelivery {
     this.registry = registry;
     this.flushIntervalNanos = flushIntervalNanos;
     this.leadership = leadership;
+    this.batches =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(CACHE_BYTES)
+            .<Long, NoticeBatch>weigher(
+                (_, batch) -> budgets.weighCacheEntry(batch.getSerializedSize()))
+            .build(CacheLoader.from(this::readBatchAfter));
     this.step = new CoalescedTask(loop, this::sendNotices);
     this.loggedNanos = loop.getNanoTime();
   }

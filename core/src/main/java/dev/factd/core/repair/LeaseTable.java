@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
@@ -35,7 +36,8 @@ final class LeaseTable {
   // As it arrives, as a record, and as a log entry.
   private static final int RESULT_COPY_COUNT = 3;
   private static final int MIN_FUNCTION_SHARE_DIVISOR = 16;
-  private static final int MAX_ENDED_COUNT = 1 << 16;
+  // An entry of endedLeases takes about a quarter of this.
+  private static final int CACHE_BYTES_PER_ENDED_LEASE = 128;
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
   // The rejection of a faster function's result comes about as soon as a new lease could start.
   private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -47,6 +49,7 @@ final class LeaseTable {
   private final WorkerPool workers;
   private final CrashBackoff crashBackoff;
   private final RunAdmission runAdmission;
+  private final HeapBudgets budgets;
   private final Long2ObjectLinkedOpenHashMap<ActiveLease> leases =
       new Long2ObjectLinkedOpenHashMap<>();
   // Why recent leases ended without a commit, so that a late result is told the cause.
@@ -61,12 +64,14 @@ final class LeaseTable {
       TaskTable tasks,
       WorkerPool workers,
       CrashBackoff crashBackoff,
-      RunAdmission runAdmission) {
+      RunAdmission runAdmission,
+      HeapBudgets budgets) {
     this.term = term;
     this.tasks = tasks;
     this.workers = workers;
     this.crashBackoff = crashBackoff;
     this.runAdmission = runAdmission;
+    this.budgets = budgets;
     this.checkedNanos = term.loop().getNanoTime();
   }
 
@@ -194,7 +199,7 @@ final class LeaseTable {
     if (cause != null) {
       recordUnsettledRun(lease);
       endedLeases.put(lease.counter, cause);
-      if (endedLeases.size() > MAX_ENDED_COUNT) {
+      while (endedLeases.size() > budgets.getMaxCacheBytes() / CACHE_BYTES_PER_ENDED_LEASE) {
         endedLeases.removeFirst();
       }
     }

@@ -17,6 +17,7 @@ import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import dev.factd.protocol.Limits;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -33,10 +34,13 @@ final class RunHistory {
 
   private static final int MAX_INHERITED_KEY_COUNT = 256;
   private static final int MAX_LATER_CLOSURE_SIZE = 2 * Limits.MAX_DIRECT_INPUT_COUNT;
+  // Under churn, each superseded run adds new versions of the same segments.
+  private static final int MAX_LATER_SEGMENT_COUNT = 16;
 
   private final LeaderTerm term;
   private final MemoryAdmission admission;
   private final Long2ObjectOpenHashMap<RunReads> readsByHash = new Long2ObjectOpenHashMap<>();
+  private final Long2IntOpenHashMap segmentCounts = new Long2IntOpenHashMap();
   // All readers of one failed input share its list.
   private final Interner<List<Long>> keyLists = Interners.newWeakInterner();
   private final ClosureBuilder builder = new ClosureBuilder();
@@ -66,7 +70,7 @@ final class RunHistory {
   /** Call for the task of a definition that this leader did not write. */
   void addInheritedFact(FactRecord record) {
     if (!record.hasValue()) {
-      readsByHash.put(record.getHash(), readFromRecord(record));
+      putReads(record.getHash(), readFromRecord(record));
     }
   }
 
@@ -82,19 +86,45 @@ final class RunHistory {
   }
 
   void removeFact(long hash) {
-    readsByHash.remove(hash);
+    countSegments(readsByHash.remove(hash), -1);
+  }
+
+  /** Whether a run's closure lists the segment, whose keys a wait or a listing may need. */
+  boolean refersToSegment(long segmentId) {
+    return segmentCounts.containsKey(segmentId);
+  }
+
+  private void putReads(long hash, RunReads reads) {
+    countSegments(reads, 1);
+    countSegments(readsByHash.put(hash, reads), -1);
+  }
+
+  private void countSegments(RunReads reads, int delta) {
+    countSegments(reads.settledClosure(), delta);
+    if (reads.laterClosure().getSegmentCount() <= MAX_LATER_SEGMENT_COUNT) {
+      countSegments(reads.laterClosure(), delta);
+    }
+  }
+
+  private void countSegments(Closure closure, int delta) {
+    for (int index = 0; index < closure.getSegmentCount(); index++) {
+      long segmentId = closure.getSegmentId(index);
+      if (segmentCounts.addTo(segmentId, delta) + delta == 0) {
+        segmentCounts.remove(segmentId);
+      }
+    }
   }
 
   void recordUnsettledRun(Task task, Computation computation) {
     if (lacksValue(task)) {
       computation.addTo(builder);
-      readsByHash.put(task.hash, mergeLaterRun(task.hash));
+      putReads(task.hash, mergeLaterRun(task.hash));
     }
   }
 
   void recordOmittedRun(Task task) {
     if (lacksValue(task)) {
-      readsByHash.put(task.hash, readsByHash.get(task.hash).withLaterClosure(Closure.EMPTY, true));
+      putReads(task.hash, readsByHash.get(task.hash).withLaterClosure(Closure.EMPTY, true));
     }
   }
 
@@ -102,7 +132,7 @@ final class RunHistory {
   void recordRequiredInputs(Task task, LongSet requiredInputs) {
     if (!requiredInputs.isEmpty() && lacksValue(task)) {
       requiredInputs.forEach(hash -> builder.addEntry(hash, 0));
-      readsByHash.put(task.hash, mergeLaterRun(task.hash));
+      putReads(task.hash, mergeLaterRun(task.hash));
     }
   }
 
@@ -143,7 +173,7 @@ final class RunHistory {
 
   private void recordSettledRun(
       Task task, Attempt attempt, List<Long> inheritedKeyHashes, boolean isTruncated) {
-    readsByHash.put(
+    putReads(
         task.hash,
         new RunReads(
             Objects.requireNonNullElse(attempt.batchKeys, attempt.closure),

@@ -9,21 +9,23 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /**
- * Drops the segments that nothing refers to, and then those that only they referred to. A current
- * segment stays if this term has used it. Any other may only look current, because an earlier
- * leader has swept the tombstone that made it stale.
+ * Drops the segments that no record or {@link RunHistory run} refers to, and then those that only
+ * they referred to. A current segment stays if this term has used it. Any other may only look
+ * current, because an earlier leader has swept the tombstone that made it stale.
  */
 final class SegmentCollector {
   private static final int MAX_DROP_COUNT = 4096;
-  private static final int MAX_CURRENT_COUNT = 128;
+  private static final int MAX_KEPT_COUNT = 128;
 
   private final LeaderTerm term;
   private final SegmentStore segments;
   private final DependencyIndex index;
+  private final RunHistory runs;
   // The reference counts reflect a step's drops only when they have applied.
   private boolean isAwaitingLog;
 
-  SegmentCollector(LeaderTerm term, DependencyIndex index) {
+  SegmentCollector(LeaderTerm term, DependencyIndex index, RunHistory runs) {
+    this.runs = runs;
     this.term = term;
     this.segments = term.store().getSegments();
     this.index = index;
@@ -38,15 +40,16 @@ final class SegmentCollector {
     LongArrayList candidates = new LongArrayList();
     int remainingCount = segments.getUnreferencedCount();
     int dropCount = 0;
-    int currentCount = 0;
-    while (dropCount < MAX_DROP_COUNT && currentCount < MAX_CURRENT_COUNT) {
+    int keptCount = 0;
+    while (dropCount < MAX_DROP_COUNT && keptCount < MAX_KEPT_COUNT) {
       if (candidates.isEmpty() && remainingCount-- == 0) {
         break;
       }
       long segmentId =
           candidates.isEmpty() ? segments.selectUnreferencedSegment() : candidates.popLong();
-      if (index.isSegmentUsed(segmentId) && segments.isSegmentCurrent(segmentId)) {
-        currentCount++;
+      if (runs.refersToSegment(segmentId)
+          || (index.isSegmentUsed(segmentId) && segments.isSegmentCurrent(segmentId))) {
+        keptCount++;
         continue;
       }
       Closure segment = new Closure(Objects.requireNonNull(segments.get(segmentId)), 0);

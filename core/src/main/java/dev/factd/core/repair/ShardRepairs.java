@@ -4,6 +4,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.inspect.RepairView;
 import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.InputPublisher;
@@ -68,6 +69,7 @@ public final class ShardRepairs {
     this.term = term;
     this.host = host;
     Callbacks callbacks = new Callbacks();
+    HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
     index = new DependencyIndex(term);
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
@@ -76,20 +78,13 @@ public final class ShardRepairs {
         new TaskTable(
             term, causes, queue, workers, index, runs, host.getMemoryAdmission(), callbacks);
     RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
-    leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission);
+    leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission, budgets);
     definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
-    subscriber = new InputSubscriber(term, host, resolver);
+    subscriber = new InputSubscriber(term, host, resolver, budgets);
     publisher = new InputPublisher(term, host, tasks);
-    taskLimiter =
-        new TaskLimiter(
-            term,
-            tasks,
-            workers,
-            finder,
-            host.getMemoryAdmission().getBudgets(),
-            publisher::hasSubscribers);
+    taskLimiter = new TaskLimiter(term, tasks, workers, finder, budgets, publisher::hasSubscribers);
     blockedBatches = new BlockedBatches(term, subscriber, resolver, index, runAdmission);
     waits = new InputWaits(term, tasks, subscriber, blockedBatches);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
@@ -102,7 +97,7 @@ public final class ShardRepairs {
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
     scheduler = new Scheduler(term, host, queue, workers, leases, starter);
     sweeper = new Sweeper(term, host, finder, definitions, tasks, leases);
-    segmentCollector = new SegmentCollector(term, index);
+    segmentCollector = new SegmentCollector(term, index, runs);
   }
 
   /** Passes the events of each part on to the parts that are built on it. */

@@ -73,7 +73,7 @@ final class TaskTable implements InputPublisher.Repairs {
   private final Listener listener;
   private final TaskTimers timers;
   private final HintCache hintCache;
-  private final FailureMessages failureMessages = new FailureMessages();
+  private final FailureMessages failureMessages;
   // Oldest first.
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
   // A waiter outlives the task if the fact is stale again before its commit has applied.
@@ -100,6 +100,7 @@ final class TaskTable implements InputPublisher.Repairs {
     this.runs = runs;
     this.listener = listener;
     this.timers = new TaskTimers(term.loop());
+    this.failureMessages = new FailureMessages(admission.getBudgets());
     this.hintCache = new HintCache(admission.getBudgets()::getMaxHintBytes);
   }
 

@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ErrorCode;
@@ -20,17 +21,20 @@ final class CallHistory {
   private final ShardLeader leader;
 
   // By call id. The reply is empty while the call runs.
-  private final Cache<Long, Optional<ShardReply>> replies =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BYTES)
-          .<Long, Optional<ShardReply>>weigher(
-              (_, reply) ->
-                  CALL_OVERHEAD_BYTES + reply.map(ShardReply::getSerializedSize).orElse(0))
-          .build();
+  private final Cache<Long, Optional<ShardReply>> replies;
 
   CallHistory(ShardLeader leader) {
     this.leader = leader;
+    HeapBudgets budgets = leader.getBudgets();
+    replies =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_BYTES)
+            .<Long, Optional<ShardReply>>weigher(
+                (_, reply) ->
+                    budgets.weighCacheEntry(CALL_OVERHEAD_BYTES)
+                        + reply.map(ShardReply::getSerializedSize).orElse(0))
+            .build();
   }
 
   /** Passes {@code handler} a replier, unless the call has run or is meant for another term. */

@@ -10,6 +10,7 @@ import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.lookup.LeaderLookups;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.repair.RepairHost;
@@ -93,7 +94,8 @@ public final class ShardLeader implements LeaderLog.Listener {
             host.getConfig().outboxQuotaBytes(),
             host.getConsumers(),
             () -> host.getBarrier().getPacing().getFlushIntervalNanos(),
-            repairHost);
+            repairHost,
+            getBudgets());
     inspector = new FactInspector(shard, loop, evidence, store, log, view);
     requests = new RequestServer(this);
     handoff = new ShardHandoff(leaderTerm, host, replica::stopRole);
@@ -167,6 +169,10 @@ public final class ShardLeader implements LeaderLog.Listener {
     replica.runAsConfirmedLeader(
         _ -> repairs.getDefinitions().onBarrier(),
         _ -> loop.schedule(TICK_NANOS, this::awaitFirstBarrier));
+  }
+
+  HeapBudgets getBudgets() {
+    return replica.host.getMemoryAdmission().getBudgets();
   }
 
   void stop() {

@@ -52,7 +52,7 @@ public final class SegmentLogStorage implements LogStorage {
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final List<Long> configurationIndexes = new ArrayList<>();
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(512 << 10);
-  private final EntryCache cache = new EntryCache();
+  private final EntryCache cache = new EntryCache(EntryCache.Budget.PROCESS);
 
   /** Excludes reads while entries are being removed; appends do not take it. */
   private final ReadWriteLock removalLock = new ReentrantReadWriteLock();
@@ -124,6 +124,7 @@ public final class SegmentLogStorage implements LogStorage {
 
   @Override
   public void shutdown() {
+    cache.close();
     deletion.join();
     segments.values().forEach(this::closeSegment);
   }

@@ -4,6 +4,7 @@ import dev.factd.core.api.NoticeLog;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,16 @@ final class BufferedNoticeLog implements NoticeLog {
 
   private final NoticeLog overflow;
   private final int maxBufferBytes;
+  private final AtomicLong freeBytes;
 
   /** By last version. All are newer than the chunks of {@code overflow}. */
   private final NavigableMap<Long, byte[]> chunks = new TreeMap<>();
 
   private long bufferedByteCount;
 
-  BufferedNoticeLog(NoticeLog overflow, int maxBufferBytes) {
+  /** {@code freeBytes} is what all logs of the node may still buffer together. */
+  BufferedNoticeLog(NoticeLog overflow, int maxBufferBytes, AtomicLong freeBytes) {
+    this.freeBytes = freeBytes;
     this.overflow = overflow;
     this.maxBufferBytes = maxBufferBytes;
   }
@@ -33,7 +37,9 @@ final class BufferedNoticeLog implements NoticeLog {
   public synchronized void appendChunk(long lastVersion, byte[] chunk) {
     chunks.put(lastVersion, chunk);
     bufferedByteCount += chunk.length;
-    while (bufferedByteCount + (long) chunks.size() * CHUNK_OVERHEAD_BYTES > maxBufferBytes) {
+    freeBytes.addAndGet(-chunk.length - CHUNK_OVERHEAD_BYTES);
+    while (bufferedByteCount + (long) chunks.size() * CHUNK_OVERHEAD_BYTES > maxBufferBytes
+        || (freeBytes.get() < 0 && !chunks.isEmpty())) {
       Map.Entry<Long, byte[]> oldest = removeOldestChunk();
       overflow.appendChunk(oldest.getKey(), oldest.getValue());
     }
@@ -62,13 +68,15 @@ final class BufferedNoticeLog implements NoticeLog {
   @Override
   public synchronized void destroy() {
     overflow.destroy();
-    chunks.clear();
-    bufferedByteCount = 0;
+    while (!chunks.isEmpty()) {
+      removeOldestChunk();
+    }
   }
 
   private Map.Entry<Long, byte[]> removeOldestChunk() {
     Map.Entry<Long, byte[]> oldest = chunks.pollFirstEntry();
     bufferedByteCount -= oldest.getValue().length;
+    freeBytes.addAndGet(oldest.getValue().length + CHUNK_OVERHEAD_BYTES);
     return oldest;
   }
 }

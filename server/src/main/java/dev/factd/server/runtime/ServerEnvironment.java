@@ -54,6 +54,8 @@ public final class ServerEnvironment implements Environment {
   private final MemoryMonitor memoryMonitor = new MemoryMonitor();
   private final CpuMonitor cpuMonitor = new CpuMonitor();
   private final AtomicLong noticeLogCount = new AtomicLong();
+  private final AtomicLong freeNoticeBufferBytes =
+      new AtomicLong(Runtime.getRuntime().maxMemory() / 32);
   private final long randomSeed = new SecureRandom().nextLong();
   private volatile boolean isPaced;
 
@@ -153,7 +155,8 @@ public final class ServerEnvironment implements Environment {
             scratchDirectory,
             "notices-" + shard + "-" + noticeLogCount.getAndIncrement(),
             FileNoticeLog.DEFAULT_SEGMENT_BYTES),
-        BufferedNoticeLog.DEFAULT_BUFFER_BYTES);
+        BufferedNoticeLog.DEFAULT_BUFFER_BYTES,
+        freeNoticeBufferBytes);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,10 @@ final class FileNoticeLogTest {
   void behavesLikeASortedMap(int segmentBytes, int bufferBytes) {
     Random random = new Random(segmentBytes);
     NoticeLog log =
-        new BufferedNoticeLog(new FileNoticeLog(directory, "notices", segmentBytes), bufferBytes);
+        new BufferedNoticeLog(
+            new FileNoticeLog(directory, "notices", segmentBytes),
+            bufferBytes,
+            new AtomicLong(Long.MAX_VALUE));
     TreeMap<Long, byte[]> model = new TreeMap<>();
     long lastVersion = 0;
     for (int step = 0; step < 5_000; step++) {
@@ -54,13 +58,34 @@ final class FileNoticeLogTest {
 
   @Test
   void chunksThatAreTrimmedPromptlyCreateNoFile() {
-    NoticeLog log = new BufferedNoticeLog(new FileNoticeLog(directory, "notices", 100), 1000);
+    NoticeLog log =
+        new BufferedNoticeLog(
+            new FileNoticeLog(directory, "notices", 100), 1000, new AtomicLong(1000));
     for (long version = 1; version < 100; version++) {
       log.appendChunk(version, new byte[100]);
       log.trimThrough(version - 3);
     }
     assertThat(log.getByteCount()).isEqualTo(300);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void logsOfANodeShareOneBufferLimit() {
+    AtomicLong freeBytes = new AtomicLong(1000);
+    NoticeLog first =
+        new BufferedNoticeLog(new FileNoticeLog(directory, "first", 100), 1000, freeBytes);
+    NoticeLog second =
+        new BufferedNoticeLog(new FileNoticeLog(directory, "second", 100), 1000, freeBytes);
+    first.appendChunk(1, new byte[600]);
+    assertThat(directory).isEmptyDirectory();
+
+    second.appendChunk(1, new byte[600]);
+
+    assertThat(directory).isNotEmptyDirectory();
+    assertThat(second.readChunkAfter(0)).hasSize(600);
+    first.destroy();
+    second.destroy();
+    assertThat(freeBytes).hasValue(1000);
   }
 
   @Test

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.simulation.client.Job;
@@ -322,6 +323,41 @@ class WaitCoverageTest {
 
       assertThat(waitForPut(context, "other")).isEqualTo(DONE);
       assertThat(waitForPut(context, "fee999")).isEqualTo(ONE_STALE);
+    }
+  }
+
+  /**
+   * The run's segment has more keys than its record may have, and is replaced by the next commit.
+   */
+  @Test
+  void failedRunKeepsItsKeysAfterItsWideInputHasChanged() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("report", 1);
+      context.putEvidence("rate", INVALID_VALUE);
+      context.defineFact("fees", createFailingProgram(Key.ofEvidence("vat"), 300));
+      List<Program.Step> steps =
+          List.of(new Program.Read(Key.ofFact("fees")), new Program.FailIf(RATE, INVALID_VALUE));
+      context.defineFact("report", new Program("report", steps, 1000, 0));
+      context.startWorker();
+      context.waitForStatus("report", FACT_STATUS_FAILED);
+      context.functionVersions.remove("report");
+      context.runFor(1_000);
+
+      assertThat(waitForPut(context, "fee7")).isEqualTo(ONE_STALE);
+
+      assertThat(waitForPut(context, "other")).isEqualTo(DONE);
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "other")).isEmpty();
+    }
+  }
+
+  @Test
+  void groupsSeparateTheFactsWhoseDependenceIsUnknown() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 600));
+
+      assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "other")).getGroupsList())
+          .extracting(FactGroup::getExampleKey, FactGroup::getIsDependenceUnknown)
+          .containsExactly(tuple("basket", true));
     }
   }
 

@@ -1,13 +1,14 @@
 package dev.factd.core.repair.input;
 
 import com.google.common.base.Ascii;
+import dev.factd.core.memory.HeapBudgets;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Stores each failure message once, and truncates those past a limit. One thread uses it. */
 public final class FailureMessages {
-  static final int MAX_TOTAL_LENGTH = 2 << 20;
+  private static final int CACHE_BYTES_PER_CHARACTER = 4;
   static final int TRUNCATED_LENGTH = 120;
   // The map entry and the string's objects, counted as characters.
   private static final int OVERHEAD_LENGTH = 64;
@@ -22,7 +23,12 @@ public final class FailureMessages {
   }
 
   private final Map<String, Entry> entries = new HashMap<>();
+  private final HeapBudgets budgets;
   private int totalLength;
+
+  public FailureMessages(HeapBudgets budgets) {
+    this.budgets = budgets;
+  }
 
   /**
    * Returns the message to keep in place of {@code previous}, which is null or an earlier result.
@@ -43,7 +49,8 @@ public final class FailureMessages {
     }
     Entry entry = entries.get(next);
     if (entry == null) {
-      if (totalLength + next.length() + OVERHEAD_LENGTH > MAX_TOTAL_LENGTH) {
+      if (totalLength + next.length() + OVERHEAD_LENGTH
+          > budgets.getMaxCacheBytes() / CACHE_BYTES_PER_CHARACTER) {
         return Ascii.truncate(next, TRUNCATED_LENGTH, "...");
       }
       entry = new Entry(next);

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * any current copy is the newest.
  */
 public final class InputResolver {
-  private static final long MAX_CACHED_BYTES = 8 << 20;
   private static final int COPY_OVERHEAD_BYTES = 256;
   static final long IMPORT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -152,7 +151,8 @@ public final class InputResolver {
     Copy copy = new Copy(record, message.getRevision(), term.loop().getNanoTime(), refusal);
     Copy replaced = copies.putAndMoveToLast(input, copy);
     cachedBytes += copy.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
-    while (cachedBytes > MAX_CACHED_BYTES) {
+    // The newest copy stays for its reader, whatever its size.
+    while (copies.size() > 1 && cachedBytes > admission.getBudgets().getMaxCacheBytes()) {
       cachedBytes -= copies.removeFirst().getByteCount();
     }
   }

@@ -5,6 +5,7 @@ import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
@@ -44,7 +45,7 @@ public final class InputSubscriber {
   private final ShardRouter router;
   private final InputResolver resolver;
   private final ShardChannels channels;
-  private final FailureMessages failureMessages = new FailureMessages();
+  private final FailureMessages failureMessages;
   private final Int2ObjectMap<Source> sources = new Int2ObjectOpenHashMap<>();
   // The end of a wait is sent at the next tick. It would otherwise follow the start of that wait
   // around a dependency cycle for ever.
@@ -52,10 +53,12 @@ public final class InputSubscriber {
   private long checkedNanos;
   private long updateCount;
 
-  public InputSubscriber(LeaderTerm term, ShardRouter router, InputResolver resolver) {
+  public InputSubscriber(
+      LeaderTerm term, ShardRouter router, InputResolver resolver, HeapBudgets budgets) {
     this.term = term;
     this.router = router;
     this.resolver = resolver;
+    this.failureMessages = new FailureMessages(budgets);
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_REQUESTS);
     this.checkedNanos = term.loop().getNanoTime();
   }

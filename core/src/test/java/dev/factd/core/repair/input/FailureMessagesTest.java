@@ -2,12 +2,15 @@ package dev.factd.core.repair.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.memory.HeapBudgets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailureMessagesTest {
-  private final FailureMessages messages = new FailureMessages();
+  private static final int MAX_TOTAL_LENGTH = 2 << 20;
+
+  private final FailureMessages messages = new FailureMessages(new HeapBudgets());
 
   @Test
   void equalMessagesShareOneInstanceAndAreNeverTruncated() {
