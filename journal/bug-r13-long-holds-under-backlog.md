@@ -6,7 +6,7 @@ saturated, most of a publisher's writes reached its timeout of 20 s.
 **Cause.** A backlog always has [starved](bug-n86-n87-n88-r13-starvation.md) facts, so each hold ran to its deadline, although no repair needed more than a second. A publisher's
 value waits for the write before it and then for its own, which is two holds.
 
-**Fix.** A hold ends after 8 s, unless one fact has had priority and a hold for 7 s and still has no commit. A hot key may have held a write for 1 s before that.
+**Fix.** A hold ends after 8 s, unless one fact has had priority and a hold for 7 s and still has no commit.
 
 **Failed attempt.** The holds would be unnecessary if the backlog did not request all its inputs at once. A window of waiting tasks, sized by the recent commits, with
 priority but no hold for the oldest tasks, gave these figures in virtual time, on 48 slots with 50 rates (one run each):
@@ -22,8 +22,8 @@ With holds of 1 s, a repaired input serves only one or two dependents, which hal
 
 **Measured.** With 165,000 facts, 750 writes a second and 24 slots on real processes, which need 27 s for all facts, the oldest repair stayed between 51 and 71 s for 220 s, and no write took over 9 s.
 With 1.65 million facts and 7,500 writes a second, every fact was VALID after each phase of up to 60 s. In a phase of 300 s on a saturated machine, which committed about 20,000 facts a
-second, the oldest repair was as old as the phase, and some writes timed out. So no bound is shown at that size.
+second, the oldest repair was as old as the phase, and some writes timed out. [A later fix](bug-r13-backlog-repairs-only-inputs.md) has the causes.
 
 **Cost.** The inputs of a backlog are repaired twice as often. A fact that needs between 8 and 16 s may lose one more hold, if it starves during a short one.
 
-**Test.** `StarvationTest.lastingBacklogHoldsNoWriteForMoreThanNineSeconds`.
+**Test.** `StarvationTest.lastingBacklogHoldsNoWriteForMoreThanEightSeconds`.

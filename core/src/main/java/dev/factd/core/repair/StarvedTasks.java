@@ -55,12 +55,15 @@ final class StarvedTasks {
   private static final int MAX_PROTECTED_COUNT = 256;
   // A task that gets priority must be able to finish in one window, so few get it at a time.
   private static final int LEASES_PER_NEW_PROTECTION = 4;
+  // Likewise for overdue tasks. If they queued behind each other, they would ask for the long hold.
+  private static final int MIN_OVERDUE_PRIORITY_COUNT = 8;
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   // Limits the time that this thread and the root leader's spend on a large set of keys.
   private static final long REPORT_DELAY_NANOS_PER_KEY = 1_000;
 
   private static final class Protection {
     long startNanos;
+    boolean isOverdue;
     boolean hasPriority;
     boolean holdsWrites;
     boolean needsLongHold;
@@ -169,6 +172,7 @@ final class StarvedTasks {
     if (now - reportedNanos < REPORT_DELAY_NANOS_PER_KEY * hold.getKeyHashesCount()) {
       return;
     }
+    prioritizeOverdueTasks(now);
     int keyCount = 0;
     for (Task task : List.copyOf(protections.keySet())) {
       keyCount += updateProtection(task, now);
@@ -202,10 +206,25 @@ final class StarvedTasks {
       }
       Protection protection = new Protection(now);
       protections.put(unprotectedTasks.removeFirst(), protection);
+      protection.isOverdue = !hasTurn;
       protection.holdsWrites = !hasTurn;
       protection.hasMissed = !hasTurn;
       if (hasTurn) {
         givePriority(task, protection, now);
+      }
+    }
+  }
+
+  /** Gives priority to the oldest tasks that a hold alone has not helped, a few at a time. */
+  private void prioritizeOverdueTasks(long now) {
+    int freeCount = Math.max(MIN_OVERDUE_PRIORITY_COUNT, leases.getCount());
+    for (Map.Entry<Task, Protection> entry : protections.entrySet()) {
+      Protection protection = entry.getValue();
+      if (protection.isOverdue
+          && freeCount-- > 0
+          && !protection.hasPriority
+          && now - protection.startNanos >= MAX_UNPROTECTED_NANOS) {
+        givePriority(entry.getKey(), protection, now);
       }
     }
   }
@@ -223,10 +242,7 @@ final class StarvedTasks {
       return 0;
     }
     Protection protection = Objects.requireNonNull(protections.get(task));
-    if (!protection.hasPriority && now - protection.startNanos >= MAX_UNPROTECTED_NANOS) {
-      givePriority(task, protection, now);
-    }
-    if (now - protection.startNanos >= MAX_PROTECTION_NANOS) {
+    if (protection.hasPriority && now - protection.startNanos >= MAX_PROTECTION_NANOS) {
       task.getOrCreateHistory().hasFailedProtection = protection.holdsWrites;
       task.getOrCreateHistory().protectionEndNanos = now;
       endProtection(task);

@@ -182,6 +182,11 @@ final class Task implements Repair {
   }
 
   @Override
+  public boolean hasReceivedInputs() {
+    return hasReceivedInputs;
+  }
+
+  @Override
   public boolean isRetry() {
     return getFailure() != null;
   }

@@ -50,13 +50,13 @@ public final class ClosureHolds {
   }
 
   /**
-   * Returns the time at which all writes to these keys are published. The first call starts the
-   * hold.
+   * Returns the time at which all writes to these keys are published. The hold counts from the
+   * earliest {@code arrivalNanos} of its writes, which a hot key may have held before.
    */
-  long getOrStartDeadline(long now) {
-    if (!hasDeadline) {
+  long getOrStartDeadline(long arrivalNanos) {
+    if (!hasDeadline || arrivalNanos - startNanos < 0) {
       hasDeadline = true;
-      startNanos = now;
+      startNanos = arrivalNanos;
     }
     return startNanos + (longHoldShardCount > 0 ? MAX_HOLD_NANOS : SHORT_HOLD_NANOS);
   }

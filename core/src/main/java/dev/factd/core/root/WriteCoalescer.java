@@ -120,7 +120,9 @@ final class WriteCoalescer {
       boolean isInClosure =
           !closureHolds.isEmpty() && group.keys.longStream().anyMatch(closureHolds::containsKey);
       long holdNanos =
-          isInClosure ? closureHolds.getOrStartDeadline(now) - now : getHoldNanos(group, now);
+          isInClosure
+              ? closureHolds.getOrStartDeadline(group.arrivalNanos) - now
+              : getHoldNanos(group, now);
       long due = now + Math.min(holdNanos, group.deadlineNanos - now);
       if (now - due >= 0) {
         publishGroup(group, now);

@@ -96,7 +96,7 @@ class StarvationTest {
   @Test
   void everyQuoteCommitsUnderManyRatesThatOverloadTheWorker() {
     try (TestCluster context = new TestCluster(1, 3)) {
-      ChurnResult result = runBacklog(context, 60, 50, 300, 1_500);
+      ChurnResult result = runBacklog(context, 60, 50, 300, 1_500, 200);
 
       assertThat(result.longestGapMillis).isLessThan(45_000);
     }
@@ -104,13 +104,23 @@ class StarvationTest {
 
   /** The worker needs 22 s for all facts, and no fact needs more than 0.4 s. */
   @Test
-  void lastingBacklogHoldsNoWriteForMoreThanNineSeconds() {
+  void lastingBacklogHoldsNoWriteForMoreThanEightSeconds() {
     try (TestCluster context = new TestCluster(1, 3)) {
-      ChurnResult result = runBacklog(context, 80, 10, 500, 4_700);
+      ChurnResult result = runBacklog(context, 80, 10, 500, 4_700, 200);
 
-      // A hot key may have held a write for 1 s before the hold of 8 s begins.
-      assertThat(result.holdMillis.getMax()).isLessThan(9_100);
-      assertThat(result.longestGapMillis).isLessThan(70_000);
+      assertThat(result.holdMillis.getMax()).isLessThan(8_100);
+      assertThat(result.longestGapMillis).isLessThan(2 * 22_000 + 25_000);
+    }
+  }
+
+  /** The worker needs 30 s for all facts, and 19 s for those that the shards protect at once. */
+  @Test
+  void backlogOnSlowWorkersHoldsNoWriteForMoreThanEightSeconds() {
+    try (TestCluster context = new TestCluster(1, 3)) {
+      ChurnResult result = runBacklog(context, 100, 10, 600, 1_800, 600);
+
+      assertThat(result.holdMillis.getMax()).isLessThan(8_100);
+      assertThat(result.longestGapMillis).isLessThan(2 * 30_000 + 25_000);
     }
   }
 
@@ -309,13 +319,20 @@ class StarvationTest {
 
   /** Each quote reads a cost, which reads one of the rates. The rates change in turn. */
   private static ChurnResult runBacklog(
-      TestCluster context, int seconds, int rateCount, int costCount, int quoteCount) {
+      TestCluster context,
+      int seconds,
+      int rateCount,
+      int costCount,
+      int quoteCount,
+      int computeMillis) {
     for (int index = 0; index < costCount; index++) {
-      defineFact(context, "cost/" + index, 200, Key.ofEvidence("rate/" + index % rateCount));
+      defineFact(
+          context, "cost/" + index, computeMillis, Key.ofEvidence("rate/" + index % rateCount));
     }
     List<String> quotes = createKeys("quote/", quoteCount);
     for (int index = 0; index < quoteCount; index++) {
-      defineFact(context, quotes.get(index), 200, Key.ofFact("cost/" + index % costCount));
+      defineFact(
+          context, quotes.get(index), computeMillis, Key.ofFact("cost/" + index % costCount));
     }
     startRepairs(context, quotes);
     return runChurn(context, seconds, quotes, index -> List.of("rate/" + index % rateCount));

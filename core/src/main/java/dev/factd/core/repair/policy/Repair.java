@@ -14,6 +14,9 @@ public interface Repair {
   /** Whether the repair has had its turn before, or a repair that has had its turn needs it. */
   boolean isExpedited();
 
+  /** Whether the inputs for which the repair waited have arrived, and it has not started since. */
+  boolean hasReceivedInputs();
+
   /** Whether the last run failed, and no input has changed since. */
   boolean isRetry();
 

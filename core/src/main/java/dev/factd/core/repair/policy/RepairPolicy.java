@@ -119,7 +119,10 @@ public final class RepairPolicy<R extends Repair> {
   private void addToClass(TrafficClass trafficClass, R repair, long rank) {
     ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
     Flow flow = queue.flowsById.computeIfAbsent(repair.getFlowId(), id -> new Flow(queue, id));
-    flow.repairs.addElement(repair.isExpedited() ? Long.MIN_VALUE : rank, repair);
+    // A backlog requests all its inputs at once. If their dependents had to follow all of them, the
+    // next change would supersede the repaired inputs before any was used.
+    long expeditedRank = Long.MIN_VALUE + (repair.hasReceivedInputs() ? 0 : 1);
+    flow.repairs.addElement(repair.isExpedited() ? expeditedRank : rank, repair);
     flow.activate();
   }
 

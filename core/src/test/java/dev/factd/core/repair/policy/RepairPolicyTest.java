@@ -15,6 +15,7 @@ class RepairPolicyTest {
     boolean isQueued = true;
     boolean isAwaited;
     boolean isExpedited;
+    boolean hasReceivedInputs;
     boolean isRetry;
     boolean isChurning;
     long flowId;
@@ -36,6 +37,11 @@ class RepairPolicyTest {
     @Override
     public boolean isExpedited() {
       return isExpedited;
+    }
+
+    @Override
+    public boolean hasReceivedInputs() {
+      return hasReceivedInputs;
     }
 
     @Override
@@ -139,6 +145,20 @@ class RepairPolicyTest {
     TestRepair popular = addRepair(1, repair -> repair.readLevel = 5);
     TestRepair input = addRepair(1, repair -> repair.isExpedited = true);
     assertThat(startRepairs(6)).containsExactly(input, popular, read, shallow, deep);
+  }
+
+  @Test
+  void repairWhoseInputsHaveArrivedPrecedesTheInputsOfOthers() {
+    addRepairs(10, 1, repair -> repair.isExpedited = true);
+    TestRepair dependent =
+        addRepair(
+            1,
+            repair -> {
+              repair.isExpedited = true;
+              repair.hasReceivedInputs = true;
+            });
+
+    assertThat(startRepairs(1)).containsExactly(dependent);
   }
 
   @Test
