@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailureMessagesTest {
-  private static final int MAX_TOTAL_LENGTH = 2 << 20;
 
   private final FailureMessages messages = new FailureMessages(new HeapBudgets());
 
