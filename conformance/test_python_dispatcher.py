@@ -31,6 +31,9 @@ class RecordingStream:
     def send_request(self, request: WorkRequest) -> None:
         self.requests.put(request)
 
+    def has_queued_requests(self) -> bool:
+        return not self.requests.empty()
+
 
 def take_lease(lease: Lease) -> tuple[Dispatcher, RecordingStream, Task]:
     dispatcher, stream = Dispatcher(WorkerHello(), 1, Termination("worker")), RecordingStream()
@@ -53,6 +56,21 @@ def test_timeout_starts_with_the_run() -> None:
     assert not task.has_timed_out(1, now)
     assert task.has_timed_out(1, time.monotonic() + 2)
     wait_until(lambda: dispatcher.run_timers() == [task] and not stream.requests.empty())
+    assert list(stream.requests.get_nowait().starts) == [RunStart(shard=2, term=3, counter=7)]
+
+
+def test_heartbeat_is_not_queued_behind_another_request(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("factd._dispatcher._HEARTBEAT_INTERVAL_S", 0)
+    dispatcher, stream, task = take_lease(Lease(counter=7))
+    dispatcher.run_timers()
+
+    dispatcher.start_run(task)
+    for _ in range(100):
+        dispatcher.run_timers()
+
+    assert stream.requests.qsize() == 1
+    assert not stream.requests.get_nowait().starts
+    dispatcher.run_timers()
     assert list(stream.requests.get_nowait().starts) == [RunStart(shard=2, term=3, counter=7)]
 
 

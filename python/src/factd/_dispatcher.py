@@ -217,7 +217,10 @@ class Dispatcher:
                     task.is_start_reported = True
                     task.connection.request.starts.add(shard=task.shard, term=task.term, counter=task.lease.counter)
             for connection in self._connections.values():
-                if connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S:
+                is_due = connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S
+                # A queued request renews the leases too. While functions hold the GIL, gRPC sends less than one
+                # request in each interval, so further heartbeats would delay reads, results and probes without bound.
+                if is_due and not connection.stream.has_queued_requests():
                     self._send_request(connection)
             return running_tasks
 

@@ -90,6 +90,10 @@ class Stream:
     def send_request(self, request: Message) -> None:
         self._requests.put(request.SerializeToString())
 
+    def has_queued_requests(self) -> bool:
+        """Return whether gRPC, which sends one request at a time, has yet to take some."""
+        return not self._requests.empty()
+
     def finish_requests(self) -> None:
         self._requests.put(None)
 
