@@ -1,10 +1,132 @@
-"""Closing a publisher loses no value that it has accepted."""
+"""A publisher stays within what its link and its cluster take, and closing it loses no value."""
 
+import math
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import cast
 
-from factd import Client, PermanentError
+import pytest
+from factd import Client, ClientOptions, PermanentError
+from factd._cluster import Cluster
+from factd._receipts import Receipts
+from factd._streams import Stream
+from factd._writes import Writer
+from factd.publisher import _Sender
+from factd.v1.common_pb2 import ErrorCode
+from factd.v1.evidence_pb2 import WriteOutcome, WriteRequest, WriteRequests, WriteResponse, WriteResponses
 from fakes import FakeNode
 from harness import wait_until
+
+VALUE_BYTES = 100_000
+
+
+def create_value(index: int) -> bytes:
+    return str(index).encode().ljust(VALUE_BYTES)
+
+
+class ManualStream:
+    """The stream of a publisher, whose responses the test provides."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.receipts = Receipts()
+        self.writes: list[WriteRequest] = []
+        self.answers_probes = False
+        self.writer = Writer(cluster)
+        self.sender = _Sender(cluster, self.writer)
+        self.sender.on_open(cast(Stream, self))
+
+    def send_request(self, message: WriteRequests) -> None:
+        self.writes.extend(message.requests)
+        self.receipts.sent_offset += message.ByteSize()
+
+    def send_probe(self) -> None:
+        self.receipts.record_probe()
+        if self.answers_probes:
+            self.receipts.record_probe_response()
+
+    def publish_value(self, key: str, index: int) -> None:
+        self.sender.add_value(key, create_value(index))
+        self.end_interval()
+
+    def end_interval(self) -> None:
+        with self.sender._lock:
+            self.sender._send_values(cast(Stream, self))
+
+    def answer_writes(self) -> None:
+        responses = WriteResponses(
+            responses=[
+                WriteResponse(outcome=WriteOutcome.WRITE_OUTCOME_APPLIED, sequence=write.id.sequence)
+                for write in list(self.writes)
+            ]
+        )
+        self.sender.on_response(cast(Stream, self), responses.SerializeToString())
+        self.end_interval()
+
+    def list_indexes(self) -> list[int]:
+        return [int(write.changes[0].put.value) for write in self.writes]
+
+
+@pytest.fixture
+def stream() -> Iterator[ManualStream]:
+    with closing(Cluster(ClientOptions(timeout_s=math.inf))) as cluster:
+        stream = ManualStream(cluster)
+        yield stream
+        stream.sender.on_permanent_error(PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the test has ended"))
+
+
+@pytest.mark.parametrize(("answers_probes", "limit_bytes"), [(False, 256 << 10), (True, 16 << 20)])
+def test_values_are_replaced_while_the_link_or_the_cluster_is_behind(
+    stream: ManualStream, answers_probes: bool, limit_bytes: int
+) -> None:
+    stream.answers_probes = answers_probes
+    for index in range(200):
+        stream.publish_value("rate", index)
+    stream.publish_value("fee", 200)
+
+    stream.answer_writes()
+
+    assert stream.list_indexes() == [*range(math.ceil(limit_bytes / VALUE_BYTES)), 200, 199]
+
+
+def test_values_of_many_keys_wait_for_the_link(stream: ManualStream) -> None:
+    for index in range(100):
+        stream.publish_value(str(index), index)
+    assert len(stream.writes) == math.ceil((8 << 20) / VALUE_BYTES)
+
+    stream.answer_writes()
+
+    assert stream.list_indexes() == list(range(100))
+
+
+def test_value_that_a_conditional_write_names_does_not_wait(stream: ManualStream) -> None:
+    for index in range(10):
+        stream.publish_value("rate", index)
+    conditional = WriteRequest()
+    conditional.conditions.add(key="rate", version=5)
+    conditional.changes.add().put.key = "rate"
+
+    locks = stream.writer.register_write(conditional)
+    stream.end_interval()
+
+    assert stream.list_indexes() == [0, 1, 2, 9]
+    assert stream.writer.list_previous_sequences(conditional, locks) == [stream.writes[-1].id.sequence]
+
+
+def test_held_values_do_not_delay_the_next(node: FakeNode) -> None:
+    node.holds_writes = True
+    with Client(ClientOptions(node.address, timeout_s=math.inf)) as client:
+        publisher = client.create_publisher()
+
+        def publish_and_wait(value: bytes) -> None:
+            publisher.publish("rate", value)
+            wait_until(lambda: any(write.changes[0].put.value == value for write in node.writes))
+
+        try:
+            for index in range(10):
+                publish_and_wait(create_value(index))
+        finally:
+            node.release_writes()
 
 
 def test_publish_is_refused_while_close_flushes(node: FakeNode) -> None:

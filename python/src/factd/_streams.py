@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 
 from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
+from factd._receipts import Receipts
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable
 from factd.v1.evidence_pb2 import WriteRequests
@@ -78,6 +79,8 @@ class Stream:
         # While this event is clear, flow control pauses the node. A listener may replace it in on_open.
         self.has_room = threading.Event()
         self.has_room.set()
+        self.receipts = Receipts()
+        self._probe = _PROBES[method].SerializeToString()
         self._identity = cluster.identity
         self._listener = listener
         # Guards the calls of the listener.
@@ -88,7 +91,13 @@ class Stream:
         start_thread("stream", self._read_responses)
 
     def send_request(self, request: Message) -> None:
-        self._requests.put(request.SerializeToString())
+        payload = request.SerializeToString()
+        self._requests.put(payload)
+        self.receipts.sent_offset += len(payload)
+
+    def send_probe(self) -> None:
+        self.receipts.record_probe()
+        self._requests.put(self._probe)
 
     def has_queued_requests(self) -> bool:
         """Return whether gRPC, which sends one request at a time, has yet to take some."""
@@ -120,6 +129,8 @@ class Stream:
             while self._wait_for_room() and (payload := next(self._call, None)) is not None:
                 self._identity.check_response(self.address, self._call)
                 self.response_count += 1
+                if not payload:
+                    self.receipts.record_probe_response()
                 with self._lock:
                     if not self.ended.is_set():
                         self._listener.on_response(self, payload)
@@ -259,7 +270,7 @@ class StreamSet:
                 watchdog.record_response()
             silent_tick_count += 1
             if silent_tick_count == _STREAM_PROBE_TICK_COUNT:
-                stream.send_request(_PROBES[self._method])
+                stream.send_probe()
             watchdog.tick(is_response_due=silent_tick_count >= _STREAM_PROBE_TICK_COUNT)
             if stream.address != direct_address and time.monotonic() > route_check_time:
                 if self._is_reachable(direct_address, node_id):

@@ -4,7 +4,6 @@ import math
 import threading
 import time
 from dataclasses import dataclass
-from itertools import islice
 
 from factd._cluster import Cluster
 from factd._limits import check_key, check_value, split_into_batches
@@ -21,6 +20,13 @@ _RETRY_DELAY_S = 0.1
 _EXPIRY_CHECK_INTERVAL_S = 0.1
 _MAX_PENDING_COUNT = 262_144
 _MAX_SENT_COUNT = 16_384
+# No value is sent while the node has not read this much.
+_MAX_UNRECEIVED_BYTES = 8 << 20
+# At either of these sizes, a value waits for the response to the previous value of its key. The second is large,
+# because it includes the values that the cluster holds.
+_BACKLOG_UNRECEIVED_BYTES = 256 << 10
+_BACKLOG_UNANSWERED_BYTES = 16 << 20
+_PROBE_INTERVAL_BYTES = _BACKLOG_UNRECEIVED_BYTES // 4
 
 
 @dataclass
@@ -32,11 +38,15 @@ class _PendingValue:
     deadline: float
     # The attempts that no node has definitely refused.
     unresolved_attempt_count: int = 0
+    # The size of its last attempt, and the end of that attempt's message in the stream.
+    byte_count: int = 0
+    end_offset: int = 0
 
 
 class Publisher:
     """Sends each key at most every 10 ms, without waiting for acknowledgements. Thread-safe.
 
+    While the link or the cluster is behind, it sends a key's next value only after the previous one is acknowledged.
     A newer value replaces one that is unsent or unacknowledged, and an older value never overwrites a newer one.
     Values keep their order with the client's other writes.
     Create it with Client.create_publisher.
@@ -89,6 +99,9 @@ class _Sender:
         self._oldest_sequences: dict[LockSet, int] = {}
         self._unsent_values: dict[LockSet, _PendingValue] = {}
         self._sent_values: dict[int, _PendingValue] = {}
+        self._unanswered_bytes = 0
+        # For the keys of _latest_values, the sequence that was sent last.
+        self._last_sent_sequences: dict[LockSet, int] = {}
         self._stream: Stream | None = None
         self._next_send_time = 0.0
         self._last_refusal = "no node is reachable"
@@ -139,12 +152,15 @@ class _Sender:
         with self._lock:
             self._stream = None
             self._sent_values.clear()
+            self._unanswered_bytes = 0
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
         with self._lock:
             for response in WriteResponses.FromString(payload).responses:
                 self._writer.record_revision(response.revision)
                 if value := self._sent_values.pop(response.sequence, None):
+                    self._unanswered_bytes -= value.byte_count
+                    stream.receipts.record_response(value.end_offset)
                     self._handle_response(stream, value, response)
             self._condition.notify_all()
 
@@ -184,13 +200,16 @@ class _Sender:
 
     def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
         if self._first_failure is None:
-            self._first_failure = create_unknown_outcome(error) if value.unresolved_attempt_count else error
+            is_waiting = self._unsent_values.get(value.locks) is value and self._has_unanswered_value(value.locks)
+            may_be_applied = is_waiting or value.unresolved_attempt_count > 0
+            self._first_failure = create_unknown_outcome(error) if may_be_applied else error
         self._finish_value(value, has_failed=True)
 
     def _finish_value(self, value: _PendingValue, *, has_failed: bool) -> None:
         if self._latest_values.get(value.locks) is value:
             del self._latest_values[value.locks], self._oldest_sequences[value.locks]
             self._unsent_values.pop(value.locks, None)
+            self._last_sent_sequences.pop(value.locks, None)
             self._writer.release_write(value.locks, has_failed=has_failed)
             if self._newest_locks.get(value.key) is value.locks:
                 del self._newest_locks[value.key]
@@ -217,9 +236,31 @@ class _Sender:
             message = f"key {value.key!r} timed out: {self._last_refusal}"
             self._fail_value(value, RetryableError(ErrorCode.ERROR_CODE_UNAVAILABLE, message))
 
+    def _has_unanswered_value(self, locks: LockSet) -> bool:
+        return self._last_sent_sequences.get(locks) in self._sent_values
+
+    def _select_values(self, unreceived_bytes: int) -> list[_PendingValue]:
+        """Return the values to send now. The others stay where a newer value can replace them."""
+        values: list[_PendingValue] = []
+        selected_bytes = 0
+        room_bytes = min(
+            _BACKLOG_UNRECEIVED_BYTES - unreceived_bytes, _BACKLOG_UNANSWERED_BYTES - self._unanswered_bytes
+        )
+        for locks, value in self._unsent_values.items():
+            if (
+                len(self._sent_values) + len(values) >= _MAX_SENT_COUNT
+                or unreceived_bytes + selected_bytes >= _MAX_UNRECEIVED_BYTES
+            ):
+                break
+            # The cluster may defer a later write of the key until it has this value.
+            must_wait = selected_bytes >= room_bytes and not locks.has_later_write and self._has_unanswered_value(locks)
+            if not must_wait and self._writer.locks.is_acquired(locks):
+                values.append(value)
+                selected_bytes += value.request.ByteSize()
+        return values
+
     def _send_values(self, stream: Stream) -> None:
-        ready_values = (value for value in self._unsent_values.values() if self._writer.locks.is_acquired(value.locks))
-        values = list(islice(ready_values, max(0, _MAX_SENT_COUNT - len(self._sent_values))))
+        values = self._select_values(stream.receipts.count_unreceived_bytes())
         for value in values:
             del self._unsent_values[value.locks]
             # The retry history may have dropped a later write that precedes a new base revision.
@@ -232,5 +273,12 @@ class _Sender:
             value.request.previous_sequences[:] = self._writer.list_previous_sequences(value.request, value.locks)
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
-        for batch in split_into_batches((value.request for value in values), WriteRequest.ByteSize):
-            stream.send_request(WriteRequests(requests=batch))
+            self._last_sent_sequences[value.locks] = value.request.id.sequence
+            value.byte_count = value.request.ByteSize()
+            self._unanswered_bytes += value.byte_count
+        for batch in split_into_batches(values, lambda value: value.byte_count):
+            stream.send_request(WriteRequests(requests=[value.request for value in batch]))
+            for value in batch:
+                value.end_offset = stream.receipts.sent_offset
+            if stream.receipts.sent_offset - stream.receipts.probed_offset >= _PROBE_INTERVAL_BYTES:
+                stream.send_probe()

@@ -38,6 +38,9 @@ final class PendingWrite extends Call<WriteResponse> {
   final ImmutableSet<String> conditionKeys;
   final int byteCount;
 
+  /** Its end in the {@link WriteBacklog}. Set before submission. */
+  long endOffset;
+
   /** Has its WriteId once it is registered. */
   WriteRequest request;
 

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>A value for an idle key is sent at once. Further values are sent every 10 ms, without waiting
- * for acknowledgements, so a hold always ends with a recent value. The values and the other writes
- * of one client to one key take effect in the order of the calls.
+ * for acknowledgements, so a hold ends with a recent value. While the link or the cluster is
+ * behind, a key's next value is sent only after the previous one is acknowledged. The values and
+ * the other writes of one client to one key take effect in the order of the calls.
  */
 public final class Publisher {
   /**

@@ -4,33 +4,53 @@ import dev.factd.client.internal.Timers;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The entry of all writes of one client. It holds the unsent values of all its publishers, and
  * sends such a value before any later write that changes or tests the same key. Thread-safe.
  * Futures complete outside its lock, because they run the user's callbacks.
+ *
+ * <p>While the {@link WriteBacklog} is full, a value stays here until the previous value of its key
+ * has finished, so that a newer one can replace it. A submitted write is never replaced.
  */
 final class WriteBuffer {
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Only writes with equal timeouts share a batch, so a value's timeout shrinks in steps. */
+  private static final int TIMEOUT_STEP_COUNT = 16;
+
   /** {@code future} is shared with the values that this one replaced. */
   private record UnsentValue(
-      WriteRequest request, long timeoutNanos, CompletableFuture<WriteResponse> future) {}
+      WriteRequest request,
+      long startNanos,
+      long timeoutNanos,
+      CompletableFuture<WriteResponse> future) {
+    long getRemainingNanos(long nowNanos) {
+      long stepNanos = Math.max(1, timeoutNanos / TIMEOUT_STEP_COUNT);
+      return Math.max(0, timeoutNanos - (nowNanos - startNanos) / stepNanos * stepNanos);
+    }
+  }
 
   private final WritePipeline pipeline;
   private final int maxPendingCount;
 
-  /** The keys that were published in the current interval. The timer runs unless it is empty. */
+  /** The keys that were sent in the current interval or wait. The timer runs unless it is empty. */
   private Set<String> activeKeys = new HashSet<>();
 
-  private final Map<String, UnsentValue> unsentValues = new HashMap<>();
+  /** The key that has waited longest is first. */
+  private final Map<String, UnsentValue> unsentValues = new LinkedHashMap<>();
+
+  /** The last published write of each key, until it has finished. Removals need no lock. */
+  private final Map<String, CompletableFuture<WriteResponse>> lastWrites =
+      new ConcurrentHashMap<>();
 
   WriteBuffer(WritePipeline pipeline, int maxPendingCount) {
     this.pipeline = pipeline;
@@ -53,20 +73,35 @@ final class WriteBuffer {
     return response;
   }
 
-  /** Sends {@code request} now if {@code key} is idle, and otherwise at the end of the interval. */
+  /** Sends {@code request} now if {@code key} is idle, and otherwise at the end of an interval. */
   synchronized CompletableFuture<WriteResponse> publishValue(
       String key, WriteRequest request, long timeoutNanos) {
-    if (activeKeys.contains(key)) {
+    if (activeKeys.contains(key) || mustWait(key)) {
+      addActiveKey(key);
       UnsentValue replaced = unsentValues.get(key);
       CompletableFuture<WriteResponse> future =
           replaced == null ? new CompletableFuture<>() : replaced.future();
-      unsentValues.put(key, new UnsentValue(request, timeoutNanos, future));
+      unsentValues.put(key, new UnsentValue(request, System.nanoTime(), timeoutNanos, future));
       return future;
     }
     if (activeKeys.size() < maxPendingCount) {
       addActiveKey(key);
     }
-    return pipeline.submitWrite(new PendingWrite(request, false, false), timeoutNanos);
+    return submitValue(key, request, timeoutNanos);
+  }
+
+  private boolean mustWait(String key) {
+    CompletableFuture<WriteResponse> lastWrite = lastWrites.get(key);
+    return lastWrite != null && !lastWrite.isDone() && pipeline.backlog.isFull();
+  }
+
+  private CompletableFuture<WriteResponse> submitValue(
+      String key, WriteRequest request, long timeoutNanos) {
+    CompletableFuture<WriteResponse> write =
+        pipeline.submitWrite(new PendingWrite(request, false, false), timeoutNanos);
+    lastWrites.put(key, write);
+    var unused = write.whenComplete((response, error) -> lastWrites.remove(key, write));
+    return write;
   }
 
   private void addActiveKey(String key) {
@@ -81,9 +116,12 @@ final class WriteBuffer {
     List<Runnable> completions = new ArrayList<>();
     synchronized (this) {
       activeKeys = new HashSet<>();
-      for (String key : List.copyOf(unsentValues.keySet())) {
-        addActiveKey(key);
-        sendValue(key, completions);
+      long nowNanos = System.nanoTime();
+      for (var entry : List.copyOf(unsentValues.entrySet())) {
+        addActiveKey(entry.getKey());
+        if (!mustWait(entry.getKey()) || entry.getValue().getRemainingNanos(nowNanos) == 0) {
+          sendValue(entry.getKey(), completions);
+        }
       }
     }
     completions.forEach(Runnable::run);
@@ -94,8 +132,7 @@ final class WriteBuffer {
     UnsentValue value = unsentValues.remove(key);
     if (value != null) {
       CompletableFuture<WriteResponse> response =
-          pipeline.submitWrite(
-              new PendingWrite(value.request(), false, false), value.timeoutNanos());
+          submitValue(key, value.request(), value.getRemainingNanos(System.nanoTime()));
       completions.add(() -> propagateResult(response, value.future()));
     }
   }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private static final long MAX_PENDING_BYTES = 256L << 20;
 
   /** Reserved for the WriteId. */
-  private static final int ID_BYTES = 64;
+  static final int ID_BYTES = 64;
 
   private final long clientId = new SecureRandom().nextLong() | 1;
-  private final AtomicLong pendingBytes = new AtomicLong();
+  final WriteBacklog backlog;
   private final Map<NodeConnection, WriteStream> streams = new HashMap<>();
   final WritePredecessors predecessors = new WritePredecessors();
   private final KeyLocks locks;
@@ -55,6 +54,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   WritePipeline(Context context, AbandonedWrites abandonedWrites) {
     super(context, new Policy(MAX_BATCH_SIZE, MAX_WINDOW_SIZE, SLOW_WRITE_TIME, true));
     locks = context.locks();
+    backlog = new WriteBacklog(context.maxPendingCount());
     this.abandonedWrites = abandonedWrites;
   }
 
@@ -65,7 +65,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return CompletableFuture.failedFuture(error);
     }
     write.locks = locks.requestSharedLocks(write.changedKeys);
-    if (pendingBytes.addAndGet(write.byteCount) > MAX_PENDING_BYTES) {
+    if (backlog.addWrite(write) > MAX_PENDING_BYTES) {
       write.releaseLocks();
       write.completeExceptionally(
           new RetryableException(
@@ -74,7 +74,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
     } else if (pendingCalls.addCall(write, WriteRequest.class, timeoutNanos)) {
       return write;
     }
-    pendingBytes.addAndGet(-write.byteCount);
+    backlog.removeWrite(write);
     return write;
   }
 
@@ -148,7 +148,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
 
   @Override
   void releaseCall(PendingWrite write, boolean isOutcomeUnknown) {
-    pendingBytes.addAndGet(-write.byteCount);
+    backlog.removeWrite(write);
     if (isOutcomeUnknown) {
       abandonedWrites.addWrite(write.request);
     }

@@ -1,5 +1,7 @@
 package dev.factd.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.factd.client.internal.NodeConnection;
@@ -13,11 +15,20 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import io.grpc.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 
 /** Encodes the writes for one node, and matches responses to them. I/O thread only. */
 final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
+  private static final int PROBE_INTERVAL_BYTES = WriteBacklog.MAX_UNRECEIVED_BYTES / 4;
+
+  /** Further attempts wait outside gRPC's buffer, so that a write that times out is dropped. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
   private record SentWrite(Attempt<PendingWrite> attempt, int index, PendingWrite write) {}
 
   private final WritePipeline pipeline;
@@ -28,6 +39,20 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   private final RefusalCache refusals = new RefusalCache(getAddress());
   private boolean hasResponded;
 
+  /** Oldest first. */
+  private final Map<Attempt<PendingWrite>, List<PendingWrite>> unsentAttempts =
+      new LinkedHashMap<>();
+
+  /** The size of the writes since gRPC's buffer was last empty. */
+  private long bufferedBytes;
+
+  /** The {@code sentOffset} of each unanswered probe. Its response confirms held writes too. */
+  private final Queue<Long> probeOffsets = new ArrayDeque<>();
+
+  // The highest endOffset of the sent writes: now, and at the last probe.
+  private long sentOffset;
+  private long probedOffset;
+
   WriteStream(WritePipeline pipeline, NodeConnection node) {
     super(
         node,
@@ -37,6 +62,32 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   }
 
   void sendAttempt(Attempt<PendingWrite> attempt, List<PendingWrite> writes) {
+    unsentAttempts.put(attempt, writes);
+    attempt.closeListener = () -> unsentAttempts.remove(attempt);
+    sendQueuedAttempts();
+  }
+
+  @Override
+  protected void onRequestsWritten() {
+    sendQueuedAttempts();
+  }
+
+  private void sendQueuedAttempts() {
+    while (!unsentAttempts.isEmpty()) {
+      if (!hasBufferedRequests()) {
+        bufferedBytes = 0;
+      } else if (bufferedBytes >= MAX_BUFFERED_BYTES) {
+        return;
+      }
+      Attempt<PendingWrite> attempt = unsentAttempts.keySet().iterator().next();
+      sendWrites(attempt, requireNonNull(unsentAttempts.remove(attempt)));
+      if (sentOffset - probedOffset >= PROBE_INTERVAL_BYTES) {
+        sendProbe();
+      }
+    }
+  }
+
+  private void sendWrites(Attempt<PendingWrite> attempt, List<PendingWrite> writes) {
     List<Long> sequences = new ArrayList<>(writes.size());
     WriteRequests.Builder message = WriteRequests.newBuilder();
     int byteCount = 0;
@@ -47,10 +98,12 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
         writesBySequence.put(write.sequence, new SentWrite(attempt, index, write));
         message.addRequests(pipeline.predecessors.createRequest(write));
         byteCount += write.byteCount;
+        bufferedBytes += write.byteCount;
+        sentOffset = Math.max(sentOffset, write.endOffset);
       }
       if (byteCount >= TARGET_MESSAGE_BYTES || index == writes.size() - 1) {
         sendRequest(
-            message.setTimeoutMs(attempt.batch.getRemainingMillis(attempt.sentNanos)).build());
+            message.setTimeoutMs(attempt.batch.getRemainingMillis(System.nanoTime())).build());
         message.clear();
         byteCount = 0;
       }
@@ -60,7 +113,29 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
 
   @Override
   protected boolean isInUse() {
-    return !writesBySequence.isEmpty();
+    return !writesBySequence.isEmpty() || !unsentAttempts.isEmpty();
+  }
+
+  @Override
+  protected void sendProbe() {
+    probedOffset = sentOffset;
+    probeOffsets.add(probedOffset);
+    super.sendProbe();
+  }
+
+  @Override
+  protected void onProbeResponse() {
+    if (!probeOffsets.isEmpty()) {
+      pipeline.backlog.recordReceipt(probeOffsets.remove());
+    }
+  }
+
+  /** A probe before an answered write is answered too, though perhaps in a merged response. */
+  private void recordReceipt(PendingWrite write) {
+    pipeline.backlog.recordReceipt(write.endOffset);
+    while (!probeOffsets.isEmpty() && probeOffsets.element() < write.endOffset) {
+      probeOffsets.remove();
+    }
   }
 
   @Override
@@ -75,6 +150,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
       // A response does not name its attempt. Only a failure of the newest one causes a retry.
       SentWrite sent = candidates.remove(candidates.size() - 1);
+      recordReceipt(sent.write());
       if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
@@ -102,6 +178,11 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
         sent.write().recordChangeRefused();
       }
       pipeline.handleFailure(sent.attempt(), sent.index(), error, nowNanos);
+    }
+    for (Attempt<PendingWrite> attempt : List.copyOf(unsentAttempts.keySet())) {
+      for (int index = 0; index < attempt.getCallCount(); index++) {
+        pipeline.handleFailure(attempt, index, error, nowNanos);
+      }
     }
   }
 

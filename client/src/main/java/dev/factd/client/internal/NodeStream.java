@@ -52,11 +52,18 @@ public abstract class NodeStream<Q, R extends Message> {
           public void onMessage(R response) {
             endpoint.recordResponse();
             silentTickCount = 0;
-            if (!response.equals(response.getDefaultInstanceForType())) {
+            if (response.equals(response.getDefaultInstanceForType())) {
+              onProbeResponse();
+            } else {
               onResponse(response);
             }
             withheldCount++;
             resumeReading();
+          }
+
+          @Override
+          public void onReady() {
+            onRequestsWritten();
           }
 
           @Override
@@ -72,6 +79,21 @@ public abstract class NodeStream<Q, R extends Message> {
   }
 
   protected abstract void onResponse(R response);
+
+  /** Not called for a probe whose response the node has merged with another. */
+  protected void onProbeResponse() {}
+
+  /** Called when {@link #hasBufferedRequests} becomes false. */
+  protected void onRequestsWritten() {}
+
+  protected void sendProbe() {
+    sendRequest(probe);
+  }
+
+  /** gRPC buffers, without a limit, the requests that the connection cannot take yet. */
+  protected final boolean hasBufferedRequests() {
+    return !call.isReady();
+  }
 
   /** Called once, after the last response. */
   protected abstract void onEnd(Status status);
@@ -101,11 +123,11 @@ public abstract class NodeStream<Q, R extends Message> {
     }
     boolean isProbing = silentTickCount >= PROBE_TICK_COUNT;
     if ((!isProbing && !isInUse())
-        || (!call.isReady() && ++uploadTickCount % UPLOAD_TIMEOUT_FACTOR != 0)) {
+        || (hasBufferedRequests() && ++uploadTickCount % UPLOAD_TIMEOUT_FACTOR != 0)) {
       return false;
     }
     if (++silentTickCount == PROBE_TICK_COUNT) {
-      sendRequest(probe);
+      sendProbe();
     } else if (silentTickCount > timeoutTickCount) {
       isWritable = false;
       call.cancel("the stream has no response to a probe", null);

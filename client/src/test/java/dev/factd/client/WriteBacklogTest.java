@@ -1,0 +1,161 @@
+package dev.factd.client;
+
+import static dev.factd.client.WriteTest.createOutcome;
+import static dev.factd.client.WriteTest.respond;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes that are made faster than the link or the cluster takes them. */
+class WriteBacklogTest extends ClientTestBase {
+  private static final int VALUE_BYTES = 100_000;
+  private static final int VALUE_COUNT = 30;
+
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private final Map<Long, Integer> indexesBySequence = new ConcurrentSkipListMap<>();
+
+  private static ByteString createValue(int index, int byteCount) {
+    return ByteString.copyFromUtf8(index + " ".repeat(byteCount));
+  }
+
+  private static int parseIndex(WriteRequest request) {
+    return Integer.parseInt(request.getChanges(0).getPut().getValue().toStringUtf8().strip());
+  }
+
+  /** The pauses exceed the send interval, so only a backlog makes one value replace another. */
+  private static void publishFeed(Publisher publisher, int byteCount) throws InterruptedException {
+    for (int index = 0; index < VALUE_COUNT; index++) {
+      var unused = publisher.publish("rate", createValue(index, byteCount));
+      Thread.sleep(15);
+    }
+  }
+
+  private FactdClient connectWithoutTimeout(int maxPendingCount) {
+    return connectClient(
+            cluster.getOptions(0).withPinned(true).withMaxPendingCount(maxPendingCount))
+        .withTimeout(Duration.ofHours(1));
+  }
+
+  private void applyWrites(FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange) {
+    for (WriteRequest request : exchange.request().getRequestsList()) {
+      indexesBySequence.put(request.getId().getSequence(), parseIndex(request));
+    }
+    respond(exchange, createOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED));
+  }
+
+  /** Until the release, the node reads nothing after the first write, and so answers no probe. */
+  private void stallLink() {
+    cluster.writes.setHandler(
+        exchange -> {
+          release.join();
+          applyWrites(exchange);
+        });
+  }
+
+  /** Until the release, the node reads the writes and answers only probes. */
+  private void holdWrites() {
+    cluster.writes.setHandler(
+        exchange -> {
+          var unused = release.thenRun(() -> applyWrites(exchange));
+        });
+  }
+
+  private List<Integer> listIndexes() {
+    return List.copyOf(indexesBySequence.values());
+  }
+
+  @AfterEach
+  void releaseNode() {
+    release.complete(null);
+  }
+
+  @Test
+  void valuesAreReplacedWhileTheLinkIsBehind() throws Exception {
+    stallLink();
+    FactdClient client = connectWithoutTimeout(1000);
+    Publisher publisher = client.createPublisher();
+
+    publishFeed(publisher, VALUE_BYTES);
+    release.complete(null);
+    publisher.flush();
+
+    // Three values fill the backlog.
+    assertThat(listIndexes()).isSorted().endsWith(VALUE_COUNT - 1).hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void waitingValuePrecedesALaterWriteOfItsKey() throws Exception {
+    stallLink();
+    FactdClient client = connectWithoutTimeout(1000);
+    Publisher publisher = client.createPublisher();
+    publishFeed(publisher, VALUE_BYTES);
+
+    var put = client.async().put("rate", createValue(100, 0));
+    var unused = publisher.publish("rate", createValue(101, 0));
+    release.complete(null);
+    publisher.flush();
+    put.get();
+
+    assertThat(listIndexes()).isSorted().endsWith(VALUE_COUNT - 1, 100, 101);
+  }
+
+  @Test
+  void supersededValuesLeaveRoomForTheLast() throws Exception {
+    holdWrites();
+    Publisher publisher = connectWithoutTimeout(8).createPublisher();
+
+    publishFeed(publisher, 0);
+    release.complete(null);
+    publisher.flush();
+
+    assertThat(listIndexes()).isSorted().endsWith(VALUE_COUNT - 1).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void heldValuesDoNotDelayTheNext() throws Exception {
+    Publisher publisher = connectWithoutTimeout(1000).createPublisher();
+    for (int index = 0; index < VALUE_COUNT; index++) {
+      int expectedIndex = index;
+      assertThat(publisher.publish("rate", createValue(index, VALUE_BYTES))).isNotDone();
+      cluster.writes.takeExchange(
+          exchange ->
+              exchange.request().getRequestsList().stream()
+                  .anyMatch(request -> parseIndex(request) == expectedIndex));
+    }
+  }
+
+  @Test
+  void writesThatTimeOutBehindAFullConnectionAreNeverSent() throws Exception {
+    stallLink();
+    FactdClient client = connectWithoutTimeout(1000);
+    client.getTopology();
+    List<CompletableFuture<WriteResponse>> writes = new ArrayList<>();
+    for (int index = 0; index < VALUE_COUNT; index++) {
+      // Different timeouts give each write its own attempt.
+      AsyncFactdClient view = client.withTimeout(Duration.ofMillis(1000 + index)).async();
+      writes.add(view.put("key" + index, createValue(index, 1_000_000)));
+    }
+    List<Throwable> errors =
+        writes.stream().map(write -> write.handle((response, error) -> error).join()).toList();
+
+    release.complete(null);
+    client.put("last", createValue(VALUE_COUNT, 0));
+
+    // Flow control passes at most 8 MiB to the node.
+    assertThat(errors.get(VALUE_COUNT - 1)).isInstanceOf(RetryableException.class);
+    assertThat(listIndexes()).doesNotContain(VALUE_COUNT - 1).endsWith(VALUE_COUNT);
+  }
+}
