@@ -33,6 +33,9 @@ final class ElectionTrigger {
   /** The delay between voters when the leader's process has ended. */
   private static final int STAGGER_MILLIS = 10;
 
+  /** The time that the remaining voters get to decide an election between rival candidates. */
+  private static final int RESTART_DELAY_MILLIS = 75;
+
   /** This many elections in a row have the normal timeouts. Each further one doubles them. */
   private static final int FAST_ELECTION_COUNT = 2;
 
@@ -97,6 +100,7 @@ final class ElectionTrigger {
     remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
     if (node.getNodeState() == State.STATE_LEADER) {
       setElectionCount(0);
+      remainingSuspensionTicks = 0;
     } else if (node.getLeaderId() == null) {
       // A candidate whose own sync has outlasted its timeout is already a follower again.
       countElection();
@@ -111,7 +115,7 @@ final class ElectionTrigger {
       isFirstFailoverAttempt = false;
       remainingTicks = ThreadLocalRandom.current().nextInt(1, 4);
       node.expireLeader();
-      scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
+      schedulePreVote();
     }
   }
 
@@ -141,7 +145,7 @@ final class ElectionTrigger {
     if (!isFirstFailoverAttempt || !mayCampaign()) {
       return false;
     }
-    List<Integer> voters = listVotersInCampaignOrder();
+    List<Integer> voters = listVotersInCampaignOrder(leaderId);
     int rank = voters.indexOf(nodeId);
     if (rank < 0
         || rank > voters.indexOf(candidateId)
@@ -178,13 +182,29 @@ final class ElectionTrigger {
     }
   }
 
-  /** Handles a request from a rival in this candidate's term, which may split the votes. */
-  void onRivalCandidate() {
+  /**
+   * Handles a request from a rival in this candidate's term, which may split the votes. Only one of
+   * the two campaigns again: a difference in their delays would not separate them on a link with a
+   * longer latency. The other can still win this term.
+   */
+  void onRivalCandidate(int rivalId, LogPosition rivalLastEntry) {
     countElection();
     contactCount++;
-    thread.schedule(
-        cancelOnContact(() -> scheduleCampaign(node::restartElection, TICK_MILLIS)),
-        (1L + backoffTicks) * TICK_MILLIS);
+    if (!hasPriorityOver(rivalId, rivalLastEntry)) {
+      remainingSuspensionTicks =
+          Math.max(remainingSuspensionTicks, 2 * (TIMEOUT_TICKS + backoffTicks));
+    } else if (mayCampaign()) {
+      thread.schedule(
+          cancelOnContact(node::restartElection),
+          RESTART_DELAY_MILLIS + (long) backoffTicks * TICK_MILLIS);
+    }
+  }
+
+  /** Both rivals get the same order, because equal logs have the same voters. */
+  private boolean hasPriorityOver(int rivalId, LogPosition rivalLastEntry) {
+    int logOrder = node.readState().lastEntry().compareTo(rivalLastEntry);
+    List<Integer> voters = listVotersInCampaignOrder(NO_LEADER);
+    return logOrder == 0 ? voters.indexOf(nodeId) < voters.indexOf(rivalId) : logOrder > 0;
   }
 
   void onProcessEnded(int endedNodeId) {
@@ -199,7 +219,7 @@ final class ElectionTrigger {
     isFirstFailoverAttempt = true;
     node.expireLeader();
     remainingTicks = ThreadLocalRandom.current().nextInt(2, 4);
-    scheduleCampaign(node::startPreVote, STAGGER_MILLIS);
+    schedulePreVote();
   }
 
   private void postponeCampaign(int tickCount) {
@@ -208,18 +228,19 @@ final class ElectionTrigger {
     remainingTicks = Math.max(remainingTicks, tickCount);
   }
 
-  /** Runs {@code campaign} after a delay that differs for each voter. */
-  private void scheduleCampaign(Runnable campaign, int staggerMillis) {
-    int rank = listVotersInCampaignOrder().indexOf(nodeId);
+  /** Asks for pre-votes after a delay that differs for each voter. */
+  private void schedulePreVote() {
+    int rank = listVotersInCampaignOrder(leaderId).indexOf(nodeId);
     if (rank >= 0 && mayCampaign()) {
       // The first voter also waits, until the others have noticed the failure.
-      thread.schedule(cancelOnContact(campaign), staggerMillis / 2 + (long) rank * staggerMillis);
+      thread.schedule(
+          cancelOnContact(node::startPreVote), STAGGER_MILLIS / 2 + (long) rank * STAGGER_MILLIS);
     }
   }
 
-  private List<Integer> listVotersInCampaignOrder() {
+  private List<Integer> listVotersInCampaignOrder(int failedLeaderId) {
     List<Integer> voters = new ArrayList<>(node.readState().membership().listAllVoters());
-    voters.remove(Integer.valueOf(leaderId));
+    voters.remove(Integer.valueOf(failedLeaderId));
     // The ids of the groups that a node leads are the node count apart. Their orders must differ,
     // so that the groups of a failed node spread over the others.
     Collections.rotate(voters, definition.groupId() / channel.getNodeCount());

@@ -178,7 +178,7 @@ final class RequestHandler {
       } else if (!request.getPreVote()
           && vote.getTerm() == request.getTerm()
           && node.getNodeState() == State.STATE_CANDIDATE) {
-        elections.onRivalCandidate();
+        elections.onRivalCandidate(senderId, lastEntry);
       }
     }
   }

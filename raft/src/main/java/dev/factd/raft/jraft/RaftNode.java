@@ -306,11 +306,12 @@ public final class RaftNode extends NodeImpl {
 
   /**
    * SOFAJRaft's timer runs during the sync of a vote, so its pre-vote may overtake that vote. The
-   * election that followed would depose the winner.
+   * election that followed would depose the winner. So would one for a pre-vote that is granted
+   * after this node has heard from a leader.
    */
   @Override
   public void handlePreVoteResponse(PeerId peerId, long term, RequestVoteResponse response) {
-    if (term != votedTerm || !response.getGranted()) {
+    if ((term != votedTerm && getLeaderId() == null) || !response.getGranted()) {
       super.handlePreVoteResponse(peerId, term, response);
     }
   }
