@@ -36,7 +36,7 @@ import java.util.function.Function;
 
 /**
  * Backs up a converged cluster during writes, and later restores the backup on all members. A split
- * or a {@link RecoveryPhase} may precede the backup, or follow it.
+ * or a {@link RecoveryPhase} may precede the backup, or follow it. All of this may repeat.
  */
 final class RestorePhase {
   private final SimulatedCluster cluster;
@@ -63,6 +63,12 @@ final class RestorePhase {
   }
 
   void run() {
+    do {
+      backUpAndRestore();
+    } while (scheduler.drawBoolean(0.3));
+  }
+
+  private void backUpAndRestore() {
     drawRecoveryAndSplit();
     Backup backup = createBackup();
     convergence.waitForPlacement();

@@ -55,7 +55,7 @@ public final class RecoveryChecker {
   private Crash crash;
   private List<History.Write> survivingWrites = List.of();
   private List<History.Write> writesBeforeBackup = List.of();
-  // Not null after a restore.
+  // Not null from a restore until the next crash.
   private @Nullable Map<String, Long> restoredVersions;
   private long definitionsLostUntilNanos;
 
@@ -75,7 +75,11 @@ public final class RecoveryChecker {
 
   /** Call it while all nodes are down before the recovery, and no request is in flight. */
   public void recordCrash() {
+    Map<String, Long> earlierVersions = crash.versions;
     crash = captureCrash();
+    // A restore has cleared the known versions.
+    earlierVersions.forEach((key, version) -> crash.versions.merge(key, version, Math::max));
+    restoredVersions = null;
     history.revisionBeforeRecovery = crash.revision;
   }
 
