@@ -199,19 +199,25 @@ final class RestorePhase {
         api ->
             api.subscribe(Workload.AUDIT_SUBSCRIPTION)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(
-                    error ->
-                        requiresResynchronization(error)
-                            ? CompletableFuture.completedFuture(true)
-                            : CompletableFuture.failedFuture(error)),
+                .exceptionallyCompose(RestorePhase::matchRefusal),
         isRefused ->
             P4_NOTICE_IS_DELIVERED.check(
                 isRefused, () -> "a subscription continues after the restore"));
     convergence.waitForCalls();
   }
 
-  private static boolean requiresResynchronization(Throwable error) {
-    return Throwables.getRootCause(error) instanceof RequestException exception
-        && exception.getDetail().getCode() == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED;
+  /** A late attempt that overlaps the subscription's delete may expire, which permits a retry. */
+  private static CompletableFuture<Boolean> matchRefusal(Throwable error) {
+    ErrorCode code =
+        Throwables.getRootCause(error) instanceof RequestException exception
+            ? exception.getDetail().getCode()
+            : ErrorCode.ERROR_CODE_UNSPECIFIED;
+    return switch (code) {
+      case ERROR_CODE_RESYNCHRONIZATION_REQUIRED -> CompletableFuture.completedFuture(true);
+      case ERROR_CODE_REQUEST_EXPIRED ->
+          CompletableFuture.failedFuture(
+              new RequestException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the request has expired"));
+      default -> CompletableFuture.failedFuture(error);
+    };
   }
 }

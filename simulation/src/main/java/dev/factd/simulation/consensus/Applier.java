@@ -1,5 +1,6 @@
 package dev.factd.simulation.consensus;
 
+import static dev.factd.simulation.consensus.Snapshots.writeSnapshot;
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
@@ -177,16 +178,6 @@ final class Applier {
           log.putSnapshot(new RaftLog.Snapshot(capturedPosition, membership, state));
           isCapturing = false;
         });
-  }
-
-  private static ByteString writeSnapshot(StateMachine.Snapshot capture) {
-    ByteString.Output output = ByteString.newOutput();
-    try (capture) {
-      capture.writeTo(output);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
-    return output.toByteString();
   }
 
   private void queueCall(Runnable call) {
