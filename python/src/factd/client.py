@@ -198,10 +198,16 @@ class Client:
         prefix: str = "",
         depends_on: InputKey | None = None,
         omit_facts: bool = False,
+        include_unknown: bool = False,
     ) -> Iterator[ListFactsResponse]:
         """Yield pages of the facts that match every filter. Each page also groups its facts by cause."""
         request = ListFactsRequest(
-            statuses=statuses, function=function, prefix=prefix, depends_on=depends_on, omit_facts=omit_facts
+            statuses=statuses,
+            function=function,
+            prefix=prefix,
+            depends_on=depends_on,
+            omit_facts=omit_facts,
+            include_unknown=include_unknown,
         )
         return self._iterate_pages("ListFacts", request, ListFactsResponse)
 

@@ -22,9 +22,16 @@ public final class DependentsCommand extends ListCommand {
       description = "KEY is a fact, although an evidence record has that key too.")
   private boolean isFact;
 
+  @Option(
+      names = "--include-unknown",
+      description =
+          "Also list the facts without a value that may depend on KEY, instead of failing.")
+  private boolean includesUnknown;
+
   @Override
   ListFactsRequest.Builder createRequest(FactdClient client) {
     return ListFactsRequest.newBuilder()
+        .setIncludeUnknown(includesUnknown)
         .setDependsOn(InputKey.newBuilder().setKind(findKind(client)).setKey(key));
   }
 

@@ -11,6 +11,7 @@ import dev.factd.core.wire.ShardProgress;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactGroups;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.InputKey;
@@ -87,6 +88,9 @@ final class InspectionCalls {
         .thenApply(ShardReply::getList)
         .thenCompose(
             reply -> {
+              if (!request.getIncludeUnknown()) {
+                reply.getGroupsList().forEach(InspectionCalls::checkDependenceIsKnown);
+              }
               reply.getGroupsList().forEach(groups::addGroup);
               int nextShard =
                   reply.getNextCursor() == 0 ? (shard + 1) % member.getShardCount() : shard;
@@ -98,6 +102,17 @@ final class InspectionCalls {
                   ? CompletableFuture.completedFuture(page.addAllGroups(groups.getGroups()).build())
                   : fillPage(request, page, groups, deadlineNanos);
             });
+  }
+
+  private static void checkDependenceIsKnown(FactGroup group) {
+    if (group.getIsDependenceUnknown()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "cannot tell whether "
+              + group.getExampleKey()
+              + " depends on the key until it has run again or its inputs are repaired;"
+              + " include_unknown (--include-unknown) lists such facts with a mark");
+    }
   }
 
   CompletableFuture<RepairProgress> waitForRepairs(

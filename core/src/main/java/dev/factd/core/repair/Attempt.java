@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.worker.Offer;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -52,6 +53,15 @@ final class Attempt {
 
   /** The hash of an undefined fact that is a required input, or that one needs, or else 0. */
   long undefinedFactHash;
+
+  /** A cause from before this revision says nothing about the run, or precedes the last commit. */
+  long firstRevision;
+
+  /** The input from which the task inherits its failure or its undefined fact. */
+  @Nullable RequestedInput causeInput;
+
+  /** A revision at which {@link #closure} was current and that input had its status, or 0. */
+  long causeRevision;
 
   Attempt(Closure closure) {
     this.closure = closure;

@@ -209,7 +209,9 @@ final class BlockedBatches {
       Attempt attempt, Watch watch, List<RequestedInput> blocked) {
     LongSet keyHashes = new LongOpenHashSet(watch.inputHashes);
     for (RequestedInput input : blocked) {
-      if (input.areReadKeysTruncated() || keyHashes.size() > RunHistory.MAX_LOGGED_KEY_COUNT) {
+      if (input.areReadKeysTruncated()
+          || input.hasUnloggedRuns()
+          || keyHashes.size() > RunHistory.MAX_LOGGED_KEY_COUNT) {
         return null;
       }
       keyHashes.addAll(input.getReadKeyHashes());

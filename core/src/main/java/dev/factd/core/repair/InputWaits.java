@@ -1,6 +1,8 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes tasks wait for their input facts. An input is <em>required</em> if a run has asked for it,
@@ -35,7 +38,15 @@ final class InputWaits {
   private static final long HINT_WATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long EVIDENCE_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /**
+   * Under churn, each run of an input may be superseded before its own input has confirmed the
+   * cause. After this many such updates, the reader loses its value without a confirmation.
+   */
+  private static final int MAX_UNCONFIRMED_CAUSE_COUNT = 16;
+
+  private final LeaderLog log;
   private final TaskTable tasks;
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
@@ -46,6 +57,7 @@ final class InputWaits {
 
   InputWaits(
       LeaderTerm term, TaskTable tasks, InputSubscriber subscriber, BlockedBatches blockedBatches) {
+    this.log = term.log();
     this.evidence = term.evidence();
     this.timers = new TaskTimers(term.loop());
     this.tasks = tasks;
@@ -63,7 +75,7 @@ final class InputWaits {
     InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
     task.inputWait = wait;
     task.waitCount++;
-    task.hasRedefinitionTimer = false;
+    task.hasRecheckTimer = false;
 
     if (task.attempt != null) {
       task.attempt.cycleFailure = null;
@@ -119,25 +131,15 @@ final class InputWaits {
     InputWait wait = Objects.requireNonNull(task.inputWait);
     RequestedInput blocker = wait.advance(input -> isNeeded(task, input));
     Attempt attempt = task.attempt;
+    boolean isConfirmed = true;
     if (attempt != null && !attempt.requiredInputs.isEmpty()) {
-      boolean isRequired = blocker != null && task.requiresInput(blocker.getRef().getHash());
-      String inherited = blocker == null ? null : blocker.getFailure();
-      if (attempt.cycleFailure != null) {
-        trackCycleFailure(attempt, inherited != null);
-      }
-      boolean isBlocked = isRequired && blocker != null && blocker.isBlocked();
-      tasks.setUndefinedFact(task, attempt, isBlocked ? findUndefinedFact(task, wait) : 0);
-      if (isBlocked && attempt.isBatchRead) {
-        blockedBatches.addTask(task);
-      }
-      tasks.setFailure(
-          task, isRequired && attempt.cycleFailure != null ? attempt.cycleFailure : inherited);
+      isConfirmed = inheritCause(task, attempt, blocker);
       if (blocker != null && blocker.isBlocked()) {
         tasks.recordBlockedRun(task, attempt, blocker);
       }
     }
     if (blocker != null) {
-      tasks.setActive(task, !blocker.isBlocked() && task.getFailure() == null);
+      tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
       if (hasUndefinedInput(task)) {
         tasksWithUndefinedInput.add(task);
       }
@@ -161,9 +163,87 @@ final class InputWaits {
     attempt.hasCycleFailureReturned = isInputFailed;
   }
 
-  /** Returns the hash of an undefined fact that one of the required inputs is or needs, or 0. */
-  private long findUndefinedFact(Task task, InputWait wait) {
-    for (RequestedInput input : wait.getInputs()) {
+  /**
+   * Copies the failure of {@code blocker}, and any undefined fact that the run needs. Returns false
+   * if one of them would withdraw the task's value, and is not yet known to apply to its run.
+   */
+  private boolean inheritCause(Task task, Attempt attempt, @Nullable RequestedInput blocker) {
+    boolean isRequired = blocker != null && task.requiresInput(blocker.getRef().getHash());
+    String failure = blocker == null ? null : blocker.getFailure();
+    if (attempt.cycleFailure != null) {
+      trackCycleFailure(attempt, failure != null);
+    }
+    boolean isBlocked = isRequired && blocker != null && blocker.isBlocked();
+    if (isBlocked && attempt.isBatchRead) {
+      blockedBatches.addTask(task);
+    }
+    RequestedInput failedInput = failure == null ? null : blocker;
+    RequestedInput undefinedInput = isBlocked ? findUndefinedInput(task) : null;
+    boolean isConfirmed = true;
+    if (undefinedInput != null && !mayInheritCause(task, attempt, undefinedInput)) {
+      undefinedInput = null;
+      isConfirmed = false;
+    }
+    tasks.setUndefinedFact(
+        task, attempt, undefinedInput == null ? 0 : undefinedInput.getUndefinedFactHash());
+    if (failedInput != null && !mayInheritCause(task, attempt, failedInput)) {
+      failure = null;
+      isConfirmed = false;
+    }
+    RequestedInput causeInput = failure != null ? failedInput : undefinedInput;
+    if (isRequired && attempt.cycleFailure != null) {
+      failure = attempt.cycleFailure;
+      causeInput = null;
+    }
+    tasks.setFailure(task, failure);
+    tasks.setCause(
+        task, attempt, causeInput, causeInput == null ? 0 : checkCause(task, attempt, causeInput));
+    return isConfirmed;
+  }
+
+  /** Returns the input's cause revision if the attempt's closure was current at it, or else 0. */
+  private long checkCause(Task task, Attempt attempt, RequestedInput input) {
+    long revision = input.getCauseRevision();
+    if (revision == RequestedInput.UNREPORTED_REVISION) {
+      return evidence.getRevision();
+    }
+    if (revision > evidence.getRevision()) {
+      scheduleRecheck(task, EVIDENCE_RECHECK_NANOS);
+      return 0;
+    }
+    return revision >= attempt.firstRevision ? revision : 0;
+  }
+
+  /** Tasks share an input's status, which may be older than this task's run. */
+  private boolean mayInheritCause(Task task, Attempt attempt, RequestedInput input) {
+    if (checkCause(task, attempt, input) >= attempt.firstRevision) {
+      return true;
+    }
+    FactRecord record = log.getLatest(task.hash);
+    if (record == null || !record.hasValue()) {
+      return true;
+    }
+    subscriber.requestCauseRevision(input, attempt.firstRevision);
+    LeaseHistory history = task.getOrCreateHistory();
+    if (input.getUpdateNumber() > history.unconfirmedUpdateNumber) {
+      history.unconfirmedUpdateNumber = input.getUpdateNumber();
+      history.unconfirmedCauseCount++;
+    }
+    return history.unconfirmedCauseCount > MAX_UNCONFIRMED_CAUSE_COUNT;
+  }
+
+  /** Passes a reader's request for a cause at {@code minRevision} on to the task's input. */
+  void confirmCause(Task task, long minRevision) {
+    Attempt attempt = task.attempt;
+    if (attempt != null && attempt.causeInput != null && attempt.causeRevision < minRevision) {
+      subscriber.requestCauseRevision(
+          attempt.causeInput, Math.max(minRevision, attempt.firstRevision));
+    }
+  }
+
+  /** Returns a required input that is undefined or needs an undefined fact, if there is one. */
+  private @Nullable RequestedInput findUndefinedInput(Task task) {
+    for (RequestedInput input : Objects.requireNonNull(task.inputWait).getInputs()) {
       long hash = input.getUndefinedFactHash();
       long inputHash = input.getRef().getHash();
       if (hash == 0
@@ -171,21 +251,25 @@ final class InputWaits {
         continue;
       }
       if (!awaitsRedefinition(input, hash)) {
-        return hash;
+        return input;
       }
       // If a delete follows the redefinition, the input's status may never change.
-      if (!task.hasRedefinitionTimer) {
-        task.hasRedefinitionTimer = true;
-        timers.addTimer(
-            task,
-            REDEFINITION_RECHECK_NANOS,
-            () -> {
-              task.hasRedefinitionTimer = false;
-              advanceWait(task);
-            });
-      }
+      scheduleRecheck(task, REDEFINITION_RECHECK_NANOS);
     }
-    return 0;
+    return null;
+  }
+
+  private void scheduleRecheck(Task task, long delayNanos) {
+    if (!task.hasRecheckTimer) {
+      task.hasRecheckTimer = true;
+      timers.addTimer(
+          task,
+          delayNanos,
+          () -> {
+            task.hasRecheckTimer = false;
+            advanceWait(task);
+          });
+    }
   }
 
   /** Whether the root log has defined a fact that {@code input} has reported as undefined. */

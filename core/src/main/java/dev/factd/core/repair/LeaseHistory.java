@@ -30,6 +30,12 @@ final class LeaseHistory {
   /** The revision of the function version that {@link #crashedAttemptCount} applies to. */
   long crashedFunctionRevision;
 
+  /** The updates of inputs that reported a failure or an undefined fact for too old a revision. */
+  int unconfirmedCauseCount;
+
+  /** The number of the last such update. */
+  long unconfirmedUpdateNumber;
+
   /** Reads that were parked because no input arrived. */
   int readTimeoutCount;
 

@@ -157,7 +157,8 @@ final class RunHistory {
         task,
         attempt,
         hasInput ? previous.inheritedKeyHashes() : List.of(),
-        hasInput && previous.isTruncated());
+        hasInput && previous.isTruncated(),
+        Dependence.INDEPENDENT);
     if (!hasInput || attempt.cycleFailure != null) {
       logSettledRun(task, true);
     }
@@ -166,13 +167,22 @@ final class RunHistory {
   /** Returns whether the keys that the fact passes on to its own readers may have changed. */
   boolean recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
     RunReads previous = readsByHash.get(task.hash);
-    recordSettledRun(task, attempt, blocker.getReadKeyHashes(), blocker.areReadKeysTruncated());
+    recordSettledRun(
+        task,
+        attempt,
+        blocker.getReadKeyHashes(),
+        blocker.areReadKeysTruncated(),
+        blocker.hasUnloggedRuns() ? Dependence.UNLOGGED : Dependence.INDEPENDENT);
     logSettledRun(task, blocker.getStatus() != InputStatus.INPUT_STATUS_BLOCKED);
     return !previous.equals(readsByHash.get(task.hash));
   }
 
   private void recordSettledRun(
-      Task task, Attempt attempt, List<Long> inheritedKeyHashes, boolean isTruncated) {
+      Task task,
+      Attempt attempt,
+      List<Long> inheritedKeyHashes,
+      boolean isTruncated,
+      Dependence unlistedDependence) {
     putReads(
         task.hash,
         new RunReads(
@@ -183,7 +193,7 @@ final class RunHistory {
                 || (attempt.isBatchRead && attempt.batchKeys == null)
                 || attempt.areInputsOmitted,
             Closure.EMPTY,
-            Dependence.INDEPENDENT));
+            unlistedDependence));
   }
 
   /**
@@ -271,9 +281,10 @@ final class RunHistory {
         .sorted()
         .limit(MAX_INHERITED_KEY_COUNT)
         .forEach(update::addReadKeyHashes);
+    update.setHasUnloggedRuns(reads.unlistedDependence() == Dependence.UNLOGGED);
     update.setAreReadKeysTruncated(
         reads.isTruncated()
-            || reads.unlistedDependence() != Dependence.INDEPENDENT
+            || reads.unlistedDependence() == Dependence.UNKNOWN
             || !hasAllSegments
             || keyHashes.size() > MAX_INHERITED_KEY_COUNT);
   }

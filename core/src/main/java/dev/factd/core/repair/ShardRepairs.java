@@ -141,6 +141,11 @@ public final class ShardRepairs {
     }
 
     @Override
+    public void onCauseRequested(Task task, long minRevision) {
+      waits.confirmCause(task, minRevision);
+    }
+
+    @Override
     public boolean isStalled(Task task) {
       return task.state == Task.State.LEASED
           ? leases.getLease(task).offer.getWorker().isStalled()

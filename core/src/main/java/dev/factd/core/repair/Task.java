@@ -88,8 +88,8 @@ final class Task implements Repair {
   /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
   boolean isWaitCertain;
 
-  /** While WAITING: a timer will check again whether an input's redefinition still stands. */
-  boolean hasRedefinitionTimer;
+  /** While WAITING: a timer will check again whether an input's status applies to the task. */
+  boolean hasRecheckTimer;
 
   /** Identifies the timer of the next cycle probe, or is 0 while the WAITING task has none. */
   int probeTimerId;

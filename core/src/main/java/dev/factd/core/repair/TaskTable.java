@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -19,6 +20,7 @@ import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -56,6 +58,9 @@ final class TaskTable implements InputPublisher.Repairs {
 
     /** Another task waits for this one. */
     void onTaskRequested(Task task);
+
+    /** A reader needs the task's inherited cause for {@code minRevision} or a later one. */
+    void onCauseRequested(Task task, long minRevision);
 
     /** A change has superseded the task's run, or the inputs for which it waited. */
     void onMiss(Task task);
@@ -209,6 +214,9 @@ final class TaskTable implements InputPublisher.Repairs {
       task.inputWait.close();
       task.inputWait = null;
       listener.onWaitEnd(task);
+      if (task.attempt != null) {
+        setCause(task, task.attempt, null, 0);
+      }
     }
     if (next != Task.State.QUEUED && next != Task.State.LEASED) {
       // Every fact of the shard may have failed or lack a worker, and a record has the whole value.
@@ -296,12 +304,14 @@ final class TaskTable implements InputPublisher.Repairs {
   }
 
   @Override
-  public void requestRepair(FactRecord record, int readLevel, InputUpdate.Builder update) {
+  public void requestRepair(FactRecord record, InputRequest request, InputUpdate.Builder update) {
+    // Read before ensureTask checks the attempt's closure.
+    long revision = term.evidence().getRevision();
     Task task = ensureTask(record, StaleFinder.UNKNOWN_KEY);
     if (task == null) {
       return;
     }
-    raisePriority(task, readLevel, true);
+    raisePriority(task, request.getReadLevel(), true);
     listener.onTaskRequested(task);
     Attempt attempt = task.attempt;
     if (attempt != null && attempt.failure != null) {
@@ -315,6 +325,10 @@ final class TaskTable implements InputPublisher.Repairs {
         update.setUndefinedFactHash(attempt.undefinedFactHash);
       }
       runs.describeReads(record, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
+    }
+    if (attempt != null && (attempt.failure != null || update.getUndefinedFactHash() != 0)) {
+      update.setCauseRevision(attempt.causeInput == null ? revision : attempt.causeRevision);
+      listener.onCauseRequested(task, request.getMinCauseRevision());
     }
   }
 
@@ -353,6 +367,7 @@ final class TaskTable implements InputPublisher.Repairs {
     Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
+    attempt.firstRevision = computeFirstRevision(task, computation);
     attempt.undefinedFactHash = 0;
     attempt.isBatchRead = false;
     attempt.batchKeys = null;
@@ -361,6 +376,26 @@ final class TaskTable implements InputPublisher.Repairs {
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);
     return attempt;
+  }
+
+  private long computeFirstRevision(Task task, Computation computation) {
+    FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);
+    long revision =
+        Longs.max(
+            computation.getNewestRevision(),
+            computation.keyRevision(),
+            computation.functionRevision(),
+            record != null && record.isCommitted() ? record.getValidatedRevision() + 1 : 0);
+    return Math.min(revision, term.evidence().getRevision());
+  }
+
+  /** Sets the input from which the task inherits a cause, and {@link Attempt#causeRevision}. */
+  void setCause(Task task, Attempt attempt, @Nullable RequestedInput input, long revision) {
+    if (attempt.causeRevision != revision || !Objects.equals(attempt.causeInput, input)) {
+      attempt.causeInput = input;
+      attempt.causeRevision = revision;
+      listener.onStatusChange(task.hash);
+    }
   }
 
   /** The task's lease has ended without a commit. */

@@ -32,7 +32,7 @@ final class InspectionRoutes {
             "GET",
             "/v1/dependents/",
             Role.READER,
-            Stream.concat(LIST_PARAMETERS.stream(), Stream.of("kind")).toList(),
+            Stream.concat(LIST_PARAMETERS.stream(), Stream.of("kind", "include_unknown")).toList(),
             this::listDependents),
         new Route(
             "GET",

@@ -86,7 +86,7 @@ final class InspectionLoad {
           scheduler.drawBoolean(0.7)
               ? Key.ofEvidence(graph.drawEvidenceKey())
               : Key.ofFact(graph.drawFactKey());
-      request.setDependsOn(key.toInputKey());
+      request.setDependsOn(key.toInputKey()).setIncludeUnknown(true);
     }
     LookupRequest sample = drawSample();
     lookUpFacts(sample);

@@ -7,6 +7,7 @@ import static dev.factd.protocol.KeyKind.KEY_KIND_FACT;
 import static dev.factd.simulation.scenario.Inspections.WAITING_NODE;
 import static dev.factd.simulation.scenario.Inspections.listAll;
 import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.listKeys;
 import static dev.factd.simulation.scenario.Inspections.selectDependents;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
@@ -14,11 +15,13 @@ import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FactGroup;
+import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.simulation.client.Job;
@@ -176,7 +179,7 @@ class WaitCoverageTest {
           .isEqualTo(DONE);
 
       for (int index = 0; index < 600; index += 100) {
-        assertThat(listDependents(context, KEY_KIND_EVIDENCE, "fee" + index)).contains("basket");
+        assertThat(listKeys(context, selectPossibleDependents("fee" + index))).contains("basket");
       }
       assertWaitCovers(context, Writer.createPut("rate", 2), "basket");
     }
@@ -217,7 +220,7 @@ class WaitCoverageTest {
       context.runFor(5_000);
       long revision = context.putEvidence("rate", 2).getRevision();
 
-      assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "rate")).getFactsList())
+      assertThat(listAll(context, selectPossibleDependents("rate")).getFactsList())
           .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
           .containsExactlyInAnyOrder(tuple("price", false), tuple("basket", isUnknown));
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(2);
@@ -350,12 +353,33 @@ class WaitCoverageTest {
     }
   }
 
+  private static ListFactsRequest.Builder selectPossibleDependents(String key) {
+    return selectDependents(KEY_KIND_EVIDENCE, key).setIncludeUnknown(true);
+  }
+
+  @Test
+  void listingFailsWhileTheDependenceOfAMatchingFactIsUnknown() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 600));
+      ListFactsRequest request = selectDependents(KEY_KIND_EVIDENCE, "other").build();
+
+      for (boolean omitsFacts : List.of(false, true)) {
+        assertThatThrownBy(() -> listAll(context, request.toBuilder().setOmitFacts(omitsFacts)))
+            .hasMessageContaining("cannot tell whether basket depends on the key");
+      }
+      assertThat(listKeys(context, request.toBuilder().setPrefix("price"))).isEmpty();
+
+      assertWaitCovers(context, Writer.createPut("rate", 2), "basket");
+      assertThat(listKeys(context, request.toBuilder())).isEmpty();
+    }
+  }
+
   @Test
   void groupsSeparateTheFactsWhoseDependenceIsUnknown() {
     try (TestCluster context = new TestCluster(1)) {
       failBasket(context, createFailingProgram(RATE, 600));
 
-      assertThat(listAll(context, selectDependents(KEY_KIND_EVIDENCE, "other")).getGroupsList())
+      assertThat(listAll(context, selectPossibleDependents("other")).getGroupsList())
           .extracting(FactGroup::getExampleKey, FactGroup::getIsDependenceUnknown)
           .containsExactly(tuple("basket", true));
     }
@@ -455,6 +479,25 @@ class WaitCoverageTest {
     }
   }
 
+  /** The price is blocked under a new leader, which knows only its logged run. */
+  @SeededTest
+  void readerOfAnInputThatHasNotRunSinceAnElectionIsNoDependentOfOtherKeys(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.functionVersions.put("source", 1);
+      failBasket(
+          context, new Program("source", List.of(new Program.FailIf(RATE, INVALID_VALUE)), 10, 1));
+      context.functionVersions.remove("source");
+      context.runFor(1_000);
+
+      context.electLeader(TestCluster.SHARD_GROUP, 1);
+      context.runFor(2_000);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "other")).isEmpty();
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate"))
+          .containsExactlyInAnyOrder("price", "basket");
+    }
+  }
+
   private static void replaceLeaderWithoutWorker(TestCluster context) {
     deployWorkerVersion(context, UNUSED_VERSION);
     context.cluster.crashNode(SHARD_LEADER);
@@ -482,7 +525,7 @@ class WaitCoverageTest {
 
       List<List<String>> listings =
           IntStream.range(0, 10)
-              .mapToObj(index -> listDependents(context, KEY_KIND_EVIDENCE, "fee" + index))
+              .mapToObj(index -> listKeys(context, selectPossibleDependents("fee" + index)))
               .toList();
       assertThat(listings).allMatch(keys -> keys.contains("quote"));
     }

@@ -258,6 +258,122 @@ class WithdrawalTest {
   }
 
   @SeededTest
+  void inputThatWasDefinedBeforeTheWriteCausesNoWithdrawal(long seed) {
+    assertNoWithdrawalForEndedCause(seed, false, 0);
+    assertNoWithdrawalForEndedCause(seed, false, 3);
+  }
+
+  @SeededTest
+  void failureThatEndedBeforeTheWriteCausesNoWithdrawal(long seed) {
+    assertNoWithdrawalForEndedCause(seed, true, 0);
+    assertNoWithdrawalForEndedCause(seed, true, 3);
+  }
+
+  /** The quote starts to read its input while the end of the cause has not reached its leader. */
+  private static void assertNoWithdrawalForEndedCause(long seed, boolean isFailure, int depth) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.electLeader(SHARD_GROUP + 1, 1);
+      String cost = context.findKey("cost", 0);
+      if (isFailure) {
+        defineFailingFact(context, cost);
+      }
+      String quote = commitQuoteBesideChain(context, cost, depth);
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              senderId == TestCluster.SHARD_LEADER
+                  && receiverId == 1
+                  && channel == Network.PEER_CHANNEL);
+      if (isFailure) {
+        context.putEvidence("rate", 1);
+      } else {
+        context.waitFor(context.getApi(0).define(context.createDefineRequest(List.of(cost))));
+      }
+
+      context.putEvidence("mode", 1);
+      context.runFor(200);
+      context.healNetwork();
+
+      assertThat(context.collectNotices(quote))
+          .extracting(Notice::getIsWithdrawn)
+          .containsExactly(false, false);
+    }
+  }
+
+  @SeededTest
+  void newReaderOfAChainBehindAnOldCauseIsWithdrawn(long seed) {
+    for (boolean isFailure : List.of(false, true)) {
+      try (TestCluster context = new TestCluster(seed, 2)) {
+        String cost = context.findKey("cost", 0);
+        if (isFailure) {
+          defineFailingFact(context, cost);
+        } else {
+          context.defineFact(cost);
+          context.deleteFact(cost);
+        }
+        String quote = commitQuoteBesideChain(context, cost, 5);
+
+        context.putEvidence("mode", 1);
+
+        assertThat(context.collectNotices(quote))
+            .extracting(Notice::getIsWithdrawn)
+            .containsExactly(false, true);
+      }
+    }
+  }
+
+  /** Each run of the margin is superseded before the cost's leader has confirmed the failure. */
+  @SeededTest
+  void readerIsWithdrawnIfItsInputKeepsFailingWithoutAConfirmation(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.electLeader(SHARD_GROUP + 1, 0);
+      String cost = context.findKey("cost", 0);
+      String margin = context.findKey("margin", 1);
+      defineFailingFact(context, cost);
+      context.defineFact(context.findKey("other", 1), Key.ofFact(cost));
+      context.defineFact(margin, Key.ofEvidence("fee"), Key.ofFact(cost));
+      String quote = commitQuoteBesideChain(context, margin, 0);
+      context.cluster.getNode(TestCluster.SHARD_LEADER).getShardLoop(0).pause(4 * Scheduler.SECOND);
+
+      context.putEvidence("mode", 1);
+      for (int fee = 0; fee < 40; fee++) {
+        context.putEvidence("fee", fee);
+        context.runFor(30);
+      }
+
+      assertThat(context.collectNotices(quote).getLast().getIsWithdrawn()).isTrue();
+    }
+  }
+
+  private static void defineFailingFact(TestCluster context, String key) {
+    context.putEvidence("rate", INVALID_RATE);
+    List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_RATE));
+    context.defineFact(key, new Program(FUNCTION, steps, 1_000, 1_000_000));
+  }
+
+  /**
+   * Returns a VALID fact of shard 1 that reads {@code source} through {@code depth} other facts
+   * once {@code mode} is odd. Another fact of that shard already waits for the same input.
+   */
+  private static String commitQuoteBesideChain(TestCluster context, String source, int depth) {
+    Key input = Key.ofFact(source);
+    for (int level = 0; level < depth; level++) {
+      String key = context.findKey("level" + level + "/", 1);
+      context.defineFact(key, input);
+      input = Key.ofFact(key);
+    }
+    context.defineFact(context.findKey("waiter", 1), input);
+    String quote = context.findKey("quote", 1);
+    Key mode = Key.ofEvidence("mode");
+    context.putEvidence("mode", 0);
+    context.defineFact(
+        quote, new Program(FUNCTION, List.of(new Program.Branch(mode, mode, input)), 1_000, 0));
+    context.startWorker();
+    context.waitUntilValid(quote);
+    context.runFor(1_000);
+    return quote;
+  }
+
+  @SeededTest
   void failureOnSupersededEvidenceWithdrawsNothing(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       definePrice(context);

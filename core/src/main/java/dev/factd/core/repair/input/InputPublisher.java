@@ -40,7 +40,7 @@ public final class InputPublisher {
   /** The repairs of this shard. */
   public interface Repairs {
     /** Expedites the repair of a stale fact, and sets its status and failure in {@code update}. */
-    void requestRepair(FactRecord record, int readLevel, InputUpdate.Builder update);
+    void requestRepair(FactRecord record, InputRequest request, InputUpdate.Builder update);
 
     /** Adds {@code delta} to the number of waiters of a fact. */
     void updateWaiterCount(long factHash, int delta);
@@ -66,6 +66,7 @@ public final class InputPublisher {
     String sentFailure = "";
     int sentReadsHashCode;
     long sentUndefinedHash;
+    long sentCauseRevision;
     @Nullable SegmentTransfer transfer;
 
     Subscription(Reader reader, InputRequest request) {
@@ -238,11 +239,12 @@ public final class InputPublisher {
                   && !term.store().getSplitState().ownsKey(update.getKey().toByteArray()))) {
             return sendStatus(subscription, update);
           } else if (record == null || !record.getKey().equals(update.getKey())) {
-            return sendStatus(subscription, update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED));
+            update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED).setCauseRevision(revision);
+            return sendStatus(subscription, update);
           } else if (copy != null) {
             return sendCommit(subscription, record, update.setRecord(copy), revision);
           }
-          repairs.requestRepair(record, subscription.request.getReadLevel(), update);
+          repairs.requestRepair(record, subscription.request, update);
           return sendStatus(subscription, update);
         });
   }
@@ -250,13 +252,21 @@ public final class InputPublisher {
   /** Sends {@code update} unless the reader knows it. Returns false: the subscription goes on. */
   private static boolean sendStatus(Subscription subscription, InputUpdate.Builder update) {
     int readsHashCode =
-        update.getReadKeyHashesCount() == 0 && !update.getAreReadKeysTruncated()
+        update.getReadKeyHashesCount() == 0
+                && !update.getAreReadKeysTruncated()
+                && !update.getHasUnloggedRuns()
             ? 0
-            : Objects.hash(update.getReadKeyHashesList(), update.getAreReadKeysTruncated());
+            : Objects.hash(
+                update.getReadKeyHashesList(),
+                update.getAreReadKeysTruncated(),
+                update.getHasUnloggedRuns());
     if (update.getStatus() != subscription.sentStatus
         || update.getUndefinedFactHash() != subscription.sentUndefinedHash
         || !update.getFailureMessage().equals(subscription.sentFailure)
-        || readsHashCode != subscription.sentReadsHashCode) {
+        || readsHashCode != subscription.sentReadsHashCode
+        || subscription.sentCauseRevision
+            < Math.min(update.getCauseRevision(), subscription.request.getMinCauseRevision())) {
+      subscription.sentCauseRevision = update.getCauseRevision();
       subscription.sentReadsHashCode = readsHashCode;
       subscription.sentStatus = update.getStatus();
       subscription.sentUndefinedHash = update.getUndefinedFactHash();

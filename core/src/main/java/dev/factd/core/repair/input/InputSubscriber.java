@@ -101,6 +101,16 @@ public final class InputSubscriber {
     }
   }
 
+  /**
+   * Asks whether the input still fails, or needs an undefined fact, at {@code revision} or later.
+   */
+  public void requestCauseRevision(RequestedInput input, long revision) {
+    if (input.causeRevision < revision && input.minCauseRevision < revision) {
+      input.minCauseRevision = revision;
+      repeatOpenRequest(input);
+    }
+  }
+
   private Source getSource(int shard) {
     Source source = sources.get(shard);
     if (source == null) {
@@ -127,6 +137,7 @@ public final class InputSubscriber {
             .setIsCancelled(input.userCount == 0)
             .setIsAwaited(input.isAwaited)
             .setReadLevel(input.readLevel)
+            .setMinCauseRevision(input.minCauseRevision)
             .setNeedsStatus(input.needsStatus);
     if (input.nextPart != null) {
       request.setPart(input.nextPart);
@@ -163,6 +174,9 @@ public final class InputSubscriber {
     input.indirectUndefinedHash = update.getUndefinedFactHash();
     input.readKeyHashes = update.getReadKeyHashesList();
     input.areReadKeysTruncated = update.getAreReadKeysTruncated();
+    input.hasUnloggedRuns = update.getHasUnloggedRuns();
+    input.causeRevision =
+        update.hasCauseRevision() ? update.getCauseRevision() : RequestedInput.UNREPORTED_REVISION;
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
       byte[] encoding = update.getRecord().toByteArray();

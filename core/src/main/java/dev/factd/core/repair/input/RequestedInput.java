@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * An input fact that this leader has requested from that fact's leader, for any number of tasks.
  */
 public final class RequestedInput {
+  /** The cause revision of an input whose leader runs a release that reports none. */
+  public static final long UNREPORTED_REVISION = -1;
+
   final InputRef ref;
   int shard;
 
@@ -23,6 +26,9 @@ public final class RequestedInput {
   long indirectUndefinedHash;
   List<Long> readKeyHashes = List.of();
   boolean areReadKeysTruncated;
+  boolean hasUnloggedRuns;
+  long causeRevision;
+  long minCauseRevision;
 
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
@@ -66,6 +72,19 @@ public final class RequestedInput {
 
   public boolean areReadKeysTruncated() {
     return areReadKeysTruncated;
+  }
+
+  public boolean hasUnloggedRuns() {
+    return hasUnloggedRuns;
+  }
+
+  /** Returns a revision at which the input failed or needed its undefined fact, or 0. */
+  public long getCauseRevision() {
+    return causeRevision;
+  }
+
+  public long getUpdateNumber() {
+    return updateNumber;
   }
 
   /** Returns the input's hash if it is undefined, that of an undefined fact that it needs, or 0. */
