@@ -24,10 +24,20 @@ final class ElectionTrigger {
   static final int TIMEOUT_MILLIS = 1_000;
   private static final int TIMEOUT_TICKS = TIMEOUT_MILLIS / TICK_MILLIS;
 
+  /**
+   * The timeout is at least this many round trips. A leader has one heartbeat outstanding and
+   * counts from the time it sent the last answered one, so it needs two, and the heartbeat
+   * interval.
+   */
+  private static final int ROUND_TRIPS_PER_TIMEOUT = 5;
+
   /** After a start, the others leave the preferred leader this long to win. */
   private static final int START_DELAY_TICKS = 10;
 
-  /** The time that another node gets to turn a pre-vote into a request for a vote. */
+  /**
+   * The time that another node gets to turn a pre-vote into a request for a vote, besides the round
+   * trip.
+   */
   private static final int PRE_VOTE_DELAY_TICKS = 4;
 
   /** The delay between voters when the leader's process has ended. */
@@ -55,6 +65,8 @@ final class ElectionTrigger {
   private final Set<Integer> endedNodeIds = new HashSet<>();
 
   private int leaderId = NO_LEADER;
+  private int roundTripTicks;
+  private int timeoutTicks = TIMEOUT_TICKS;
   private int remainingTicks;
   private boolean isFirstFailoverAttempt;
   private boolean isLeaderSuspected;
@@ -97,6 +109,7 @@ final class ElectionTrigger {
   }
 
   void onTick() {
+    updateTimeout();
     remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
     if (node.getNodeState() == State.STATE_LEADER) {
       setElectionCount(0);
@@ -108,7 +121,7 @@ final class ElectionTrigger {
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       leaderId = NO_LEADER;
       isFirstFailoverAttempt = false;
-      remainingTicks = TIMEOUT_TICKS + backoffTicks;
+      remainingTicks = timeoutTicks + backoffTicks;
     } else if (leaderId != NO_LEADER && !isLeaderSuspected && channel.isSilent(leaderId)) {
       startFailover();
     } else if (mayCampaign() && --remainingTicks <= 0) {
@@ -132,7 +145,7 @@ final class ElectionTrigger {
       contactCount++;
       thread.execute(() -> onProcessEnded(senderId));
     } else {
-      postponeCampaign(TIMEOUT_TICKS);
+      postponeCampaign(timeoutTicks);
     }
   }
 
@@ -160,7 +173,8 @@ final class ElectionTrigger {
     if (!isPreVote) {
       countElection();
     }
-    postponeCampaign((isPreVote ? PRE_VOTE_DELAY_TICKS : TIMEOUT_TICKS) + backoffTicks);
+    postponeCampaign(
+        (isPreVote ? PRE_VOTE_DELAY_TICKS + roundTripTicks : timeoutTicks) + backoffTicks);
   }
 
   private void countElection() {
@@ -173,13 +187,33 @@ final class ElectionTrigger {
 
   private void setElectionCount(int count) {
     electionCount = count;
-    int timeoutTicks =
+    int doubledTicks =
         TIMEOUT_TICKS << Math.clamp(count - (long) FAST_ELECTION_COUNT, 0, MAX_DOUBLING_COUNT);
-    if (backoffTicks != timeoutTicks - TIMEOUT_TICKS) {
-      backoffTicks = timeoutTicks - TIMEOUT_TICKS;
-      remainingTicks = Math.min(remainingTicks, timeoutTicks);
-      node.setElectionTimers(timeoutTicks * TICK_MILLIS);
+    if (backoffTicks != doubledTicks - TIMEOUT_TICKS) {
+      backoffTicks = doubledTicks - TIMEOUT_TICKS;
+      resetTimers();
     }
+  }
+
+  /** Adapts the timeout to the longest round trip to a voter. */
+  private void updateTimeout() {
+    int ticks =
+        channel.getRoundTripMillis(node.readState().membership().listAllVoters()) / TICK_MILLIS;
+    // An estimate that alternates between two values must not keep restarting the timers.
+    if (ticks > roundTripTicks || 2 * ticks <= roundTripTicks) {
+      roundTripTicks = ticks;
+    }
+    int newTimeoutTicks = Math.max(TIMEOUT_TICKS, ROUND_TRIPS_PER_TIMEOUT * roundTripTicks);
+    if (timeoutTicks != newTimeoutTicks) {
+      timeoutTicks = newTimeoutTicks;
+      node.setContactTimeout(timeoutTicks * TICK_MILLIS);
+      resetTimers();
+    }
+  }
+
+  private void resetTimers() {
+    remainingTicks = Math.min(remainingTicks, timeoutTicks + backoffTicks);
+    node.setElectionTimers((timeoutTicks + backoffTicks) * TICK_MILLIS);
   }
 
   /**
@@ -192,7 +226,7 @@ final class ElectionTrigger {
     contactCount++;
     if (!hasPriorityOver(rivalId, rivalLastEntry)) {
       remainingSuspensionTicks =
-          Math.max(remainingSuspensionTicks, 2 * (TIMEOUT_TICKS + backoffTicks));
+          Math.max(remainingSuspensionTicks, 2 * (timeoutTicks + backoffTicks));
     } else if (mayCampaign()) {
       thread.schedule(
           cancelOnContact(node::restartElection),

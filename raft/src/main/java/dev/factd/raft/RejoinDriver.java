@@ -199,6 +199,11 @@ final class RejoinDriver implements Rejoin.Host {
         Query.newBuilder().setId(query.id()).addAllNodesToFence(query.nodesToFence()).build());
   }
 
+  @Override
+  public int getRoundTripTicks(Set<Integer> nodeIds) {
+    return channel.getRoundTripMillis(nodeIds) / ElectionTrigger.TICK_MILLIS;
+  }
+
   private void publishState() {
     if (mayCampaign && delivery.isCaughtUp()) {
       return;

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,41 @@ class LongRoundTripTest {
 
       cluster.commitValues(1, 10);
       assertThat(cluster.committedValues).hasSize(3);
+    }
+  }
+
+  /** No heartbeat and no pre-vote is answered within the minimum election timeout. */
+  @Test
+  void groupElectsALeaderAndKeepsIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      setRoundTrip(cluster, 1_100, 0, 1, 2);
+
+      TestCluster.await()
+          .during(Duration.ofSeconds(8))
+          .until(() -> cluster.findLeader().isPresent());
+
+      cluster.commitValues(1, 10);
+      assertThat(cluster.committedValues).hasSize(1);
+    }
+  }
+
+  /** The query rounds that fence the dead voter take longer than their minimum timeout. */
+  @Test
+  void replicaRejoinsBesideADeadVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5)) {
+      cluster.startVoters();
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+      cluster.crashNodes(3, 4);
+      cluster.commitValues(1, 10);
+      setRoundTrip(cluster, 700, 0, 1, 2);
+
+      cluster.startNodes(3);
+      setRoundTrip(cluster, 700, 3);
+
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(3).getValues()).hasSize(2);
     }
   }
 

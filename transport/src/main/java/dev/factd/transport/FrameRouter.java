@@ -3,7 +3,10 @@ package dev.factd.transport;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,8 @@ final class FrameRouter implements RouteTable.Links {
   private final RouteTable routes = new RouteTable(this);
   private final AtomicReferenceArray<MessageHandler> handlers =
       new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
+  private final Map<Integer, RoundTripEstimate> roundTrips = new ConcurrentHashMap<>();
+  private final AtomicLong currentTick = new AtomicLong();
   private volatile Set<Integer> droppedNodeIds = Set.of();
   private volatile long delayNanos;
   private volatile Set<Integer> delayedNodeIds = Set.of();
@@ -55,10 +60,28 @@ final class FrameRouter implements RouteTable.Links {
   void tick() {
     try {
       routes.tick();
+      sampleRoundTrips(currentTick.incrementAndGet());
     } catch (RuntimeException e) {
       // The scheduler would silently end the ticks, and with them all failure detection.
       LOG.error("A tick of the route table failed", e);
     }
+  }
+
+  /** Sends probes with the negated {@code tick}, which no probe of the route table has. */
+  private void sampleRoundTrips(long tick) {
+    if (tick % RoundTripEstimate.SAMPLE_INTERVAL_TICKS == 0) {
+      roundTrips.forEach(
+          (targetId, estimate) -> {
+            estimate.updateEstimate(tick);
+            sendProbe(routes.getNextHop(targetId), targetId, new RouteTable.Probe(false, -tick));
+          });
+    }
+  }
+
+  /** The first call for {@code targetId} starts the measurement. */
+  @Override
+  public int getRoundTripTicks(int targetId) {
+    return roundTrips.computeIfAbsent(targetId, _ -> new RoundTripEstimate()).getTicks();
   }
 
   /** Counts as a use of the route, because the caller may send nothing until it is connected. */
@@ -120,7 +143,13 @@ final class FrameRouter implements RouteTable.Links {
 
   private void deliverFrame(int originId, int previousHopId, Frame frame) throws ProtocolException {
     if (frame.channel() == Frame.PROBE_CHANNEL) {
-      routes.receiveProbe(originId, previousHopId, decodeProbe(frame.payload()));
+      RouteTable.Probe probe = decodeProbe(frame.payload());
+      RoundTripEstimate estimate = roundTrips.get(originId);
+      if (!probe.isReply() || probe.tick() >= 0) {
+        routes.receiveProbe(originId, previousHopId, probe);
+      } else if (estimate != null) {
+        estimate.recordReply(-probe.tick(), currentTick.get());
+      }
       return;
     }
     MessageHandler handler = handlers.get(frame.channel());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one lane to one peer connected. Its loop owns its state; any thread may call it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures.
 final class OutboundLink {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long MIN_BACKOFF_MILLIS = 5;
   private static final long MAX_BACKOFF_MILLIS = 500;
 

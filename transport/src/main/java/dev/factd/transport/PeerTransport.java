@@ -153,6 +153,14 @@ public final class PeerTransport implements Closeable {
   }
 
   /**
+   * Returns the shortest recent round trip to another node, as a multiple of {@link
+   * RouteTable#TICK_MILLIS}, or 0 if it has not replied. The first call starts the measurement.
+   */
+  public int getRoundTripMillis(int nodeId) {
+    return (int) (router.getRoundTripTicks(nodeId) * RouteTable.TICK_MILLIS);
+  }
+
+  /**
    * Sends a message to another node without blocking. Messages on one lane to one peer stay in
    * order while the connection and the route last. The message is dropped if the lane is
    * disconnected or has 128 MiB unsent. The caller must not modify {@code payload} afterwards.

@@ -57,6 +57,11 @@ public final class RouteTable {
       return false;
     }
 
+    /** Returns the round trip on the route to {@code targetId}, or 0 if it is unknown. */
+    default int getRoundTripTicks(int targetId) {
+      return 0;
+    }
+
     default void onRouteChange(int targetId, int nextHopId) {}
   }
 
@@ -75,14 +80,21 @@ public final class RouteTable {
     return route.nextHopId;
   }
 
+  /** Like {@link #selectNextHop}, but records no use. */
+  int getNextHop(int targetId) {
+    return getRoute(targetId).nextHopId;
+  }
+
   /**
-   * Returns whether {@code targetId} has answered on no path for 250 ms of use. The call counts as
-   * a use, so a caller that repeats it in every tick has the peer probed whenever that is silent.
+   * Returns whether {@code targetId} has answered on no path for 250 ms of use, plus its round
+   * trip. The call counts as a use, so a caller that repeats it in every tick has the peer probed
+   * whenever that is silent.
    */
   public boolean isSilent(int targetId) {
     Route route = getRoute(targetId);
     route.hasSent = true;
-    return route.silentTickCount >= MAX_SILENT_TICKS && !route.hasReceived;
+    return route.silentTickCount >= MAX_SILENT_TICKS + links.getRoundTripTicks(targetId)
+        && !route.hasReceived;
   }
 
   /** Call for each message that arrives on the direct link from {@code senderId}. */
@@ -171,7 +183,7 @@ public final class RouteTable {
       answeredTicks.forEach(
           (hopId, tick) -> {
             // A hop whose reply is older would be abandoned below, in every tick.
-            if (currentTick - tick <= PROBING_TICKS
+            if (currentTick - tick <= getReplyTimeoutTicks(hopId)
                 && tick - getAnsweredTick(nextHopId)
                     >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
               setNextHop(hopId);
@@ -183,7 +195,7 @@ public final class RouteTable {
       // Routing is direct also if no path answers, because the target itself has then failed.
       if (--remainingProbingTicks == 0
           || currentTick - lastLagTick >= RECOVERY_TICKS
-          || currentTick - getAnsweredTick(nextHopId) > PROBING_TICKS) {
+          || currentTick - getAnsweredTick(nextHopId) > getReplyTimeoutTicks(nextHopId)) {
         setNextHop(targetId);
       }
       if (!isRelayed() && answeredTicks.containsKey(targetId)) {
@@ -206,6 +218,11 @@ public final class RouteTable {
         int index = (int) ((currentTick * RELAYS_PER_PROBE + count + targetId) % relayIds.size());
         links.sendProbe(relayIds.get(index), targetId, probe);
       }
+    }
+
+    /** A path through a relay has two links. */
+    private int getReplyTimeoutTicks(int hopId) {
+      return PROBING_TICKS + 2 * links.getRoundTripTicks(hopId);
     }
 
     private long getAnsweredTick(int hopId) {

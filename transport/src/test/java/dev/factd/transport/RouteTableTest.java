@@ -19,6 +19,7 @@ final class RouteTableTest {
   private BiPredicate<Integer, Integer> isLinkBroken = (_, _) -> false;
   private int probeCount;
   private int routeChangeCount;
+  private int roundTripTicks;
 
   @Test
   void linkWithTrafficInBothDirectionsNeedsNoProbe() {
@@ -133,6 +134,18 @@ final class RouteTableTest {
     assertThat(routeChangeCount).isZero();
   }
 
+  @Test
+  void choosesARelayWhoseRepliesTakeTwoLongRoundTrips() {
+    roundTripTicks = 14;
+    isLinkBroken = (senderId, _) -> senderId == 1;
+    runTicks(50);
+
+    tables.get(0).receiveProbe(1, 2, new RouteTable.Probe(true, 50 - 2L * roundTripTicks));
+    runTicks(5);
+
+    assertThat(tables.get(0).selectNextHop(1)).isEqualTo(2);
+  }
+
   /** Returns the number of messages that were lost. */
   private int runTicks(int tickCount) {
     int lostCount = 0;
@@ -176,6 +189,11 @@ final class RouteTableTest {
               tables.get(targetId).receiveProbe(nodeId, previousHopId, probe);
             }
           });
+    }
+
+    @Override
+    public int getRoundTripTicks(int targetId) {
+      return roundTripTicks;
     }
 
     @Override

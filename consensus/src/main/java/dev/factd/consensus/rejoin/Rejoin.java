@@ -45,7 +45,10 @@ import org.jspecify.annotations.Nullable;
  * that it was opened with reports those members and their position instead of its own.
  */
 public final class Rejoin {
-  /** The ticks after which a query round tries to fence the voters that have not replied. */
+  /**
+   * The ticks after which a query round tries to fence the voters that have not replied. Two round
+   * trips are added to it.
+   */
   static final int ROUND_TIMEOUT_TICKS = 10;
 
   /** The ticks for which a replica with a trusted disk collects replies. */
@@ -69,6 +72,11 @@ public final class Rejoin {
 
     /** Sends a query, which may be lost, delayed or duplicated. */
     void sendQuery(int nodeId, PositionQuery query);
+
+    /** Returns the longest round trip to one of {@code nodeIds}, or 0 if none is known. */
+    default int getRoundTripTicks(Set<Integer> nodeIds) {
+      return 0;
+    }
   }
 
   /** Only a round that suffices for {@code membership} too may lower {@code position}. */
@@ -168,7 +176,7 @@ public final class Rejoin {
     } else if (tickCount >= FOUNDING_TIMEOUT_TICKS && isNewGroup && lowerBound == null) {
       host.adoptTerm(1);
       setLowerBound(newestState.membership(), round);
-    } else if (++roundTickCount >= ROUND_TIMEOUT_TICKS && !isForced()) {
+    } else if (++roundTickCount >= getRoundTimeoutTicks() && !isForced()) {
       handleRoundTimeout();
     }
     sendQueries();
@@ -360,6 +368,11 @@ public final class Rejoin {
     }
   }
 
+  /** A timeout may discard the round, so one below the round trip would discard every reply. */
+  private int getRoundTimeoutTicks() {
+    return ROUND_TIMEOUT_TICKS + 2 * host.getRoundTripTicks(contacts);
+  }
+
   private void handleRoundTimeout() {
     Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
     if (lowerBound == null && round.isSufficient(newestState.membership(), silentVoters)) {
@@ -383,7 +396,7 @@ public final class Rejoin {
     for (int contact : contacts) {
       // After the timeout, a newer reply may show that the silent voters have been removed.
       if (contact != nodeId
-          && (!round.hasRestoredReply(contact) || roundTickCount > ROUND_TIMEOUT_TICKS)) {
+          && (!round.hasRestoredReply(contact) || roundTickCount > getRoundTimeoutTicks())) {
         host.sendQuery(contact, round.getQuery());
       }
     }

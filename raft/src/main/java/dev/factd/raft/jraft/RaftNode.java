@@ -259,10 +259,25 @@ public final class RaftNode extends NodeImpl {
     ((RepeatedTimer) VOTE_TIMER.get(this)).reset(timeoutMillis);
   }
 
+  /**
+   * Sets the time after which a leader without responses steps down, a follower without requests
+   * grants pre-votes, and a pre-vote or a leadership transfer fails. Unlike {@link
+   * #resetElectionTimeoutMs}, it keeps the heartbeat interval.
+   */
+  public void setContactTimeout(int timeoutMillis) {
+    writeLock.lock();
+    try {
+      getOptions().setElectionTimeoutMs(timeoutMillis);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   /** Makes a follower treat its leader as failed, so that it grants pre-votes. */
   public void expireLeader() {
     if (getNodeState() == State.STATE_FOLLOWER) {
-      LEADER_TIME.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+      // The leader stays expired if the contact timeout grows.
+      LEADER_TIME.setVolatile(this, Utils.monotonicMs() - Integer.MAX_VALUE);
     }
   }
 

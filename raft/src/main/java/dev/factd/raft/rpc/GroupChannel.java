@@ -111,6 +111,15 @@ public final class GroupChannel implements FollowerBatcher.Sender {
     return transport.isSilent(nodeId);
   }
 
+  /** Returns the longest round trip to one of {@code nodeIds}. */
+  public int getRoundTripMillis(Set<Integer> nodeIds) {
+    return nodeIds.stream()
+        .filter(nodeId -> nodeId != transport.getNodeId())
+        .mapToInt(transport::getRoundTripMillis)
+        .max()
+        .orElse(0);
+  }
+
   public int getNodeCount() {
     return transport.getNodeCount();
   }
