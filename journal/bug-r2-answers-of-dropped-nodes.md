@@ -17,3 +17,5 @@ nodes. A new client has no epoch to compare. HTTP clients must compare the heade
 
 **Tests.** `DroppedNodeTest`, `RestoreEpochTest`, `ResponseOriginTest`, `GrpcServerTest.streamHasOneRecoveryEpoch`, and two epoch tests in
 `conformance/test_sdk_faults.py`.
+Without the comparison of epochs, `DroppedNodeTest.clientThatHasSeenTheRecoveryRefusesTheirAnswers` fails because the client accepts an answer.
+With it, the test passed 20 of 20 runs on 32 cores, whose load average was 722 before the runs and 116 after them.

@@ -28,4 +28,6 @@
 
 - A run of `factd verify` or `factd bench` must still check every operation. The checker gives up only after 20,000 explanations of one answer
   have failed, and a wrong answer would look the same.
+- The three tests that repeat after a stall still depend on elapsed time. Each checks a timeout or a delay on the real clock, and neither the SDK nor a
+  server process takes another clock. `LeadershipHandoverTest` checks the handover's 5 s in simulated time too, with the simulation's Raft.
 - A node that restarts needs its old ports. The blocks are below Linux's default range of ephemeral ports.
