@@ -10,16 +10,18 @@ import java.util.List;
  * @param replicaCount the number of voters that the group is meant to have
  * @param awaitsLearners whether voters that have all restarted also wait for demoted voters and
  *     other learners
+ * @param removedNodes the nodes that have left the cluster, although a log may still list them
  */
 public record CommittedMembers(
     Members members,
     LogPosition position,
     List<Integer> targetVoters,
     int replicaCount,
-    boolean awaitsLearners) {
+    boolean awaitsLearners,
+    List<Integer> removedNodes) {
   public CommittedMembers(
       Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
-    this(members, position, targetVoters, replicaCount, false);
+    this(members, position, targetVoters, replicaCount, false, List.of());
   }
 
   /** Replica counts are odd, so an even number of voters includes one that is being replaced. */

@@ -83,7 +83,8 @@ final class RejoinDriver implements Rejoin.Host {
             LogPosition.max(known.position(), new LogPosition(1, 1)),
             known.targetVoters(),
             known.replicaCount(),
-            known.awaitsLearners())
+            known.awaitsLearners(),
+            known.removedNodes())
         : known;
   }
 

@@ -298,7 +298,7 @@ public final class Rejoin {
           + host.readState().membership().listAllVoters()
           + (isKnownEntryLost && isLogOlder()
               ? "; most replicas lack log entries that the layout names; put their current disks back, or see --force-members"
-              : "");
+              : describeMissingMajority());
     }
     if (isForced() && round.listSilentNodes(listParticipants()).isEmpty() && isLogLost()) {
       return "no node that --force-members lists has a log, but the group had one; put a disk back, restore a backup, or for a shard see --accept-loss";
@@ -315,6 +315,19 @@ public final class Rejoin {
         : "waiting for the log positions of nodes "
             + silentVoters
             + ", because this disk may be out of date; start them, or see --trust-disk and --force-members";
+  }
+
+  /** A trusted disk from the middle of a move may list voters that have deleted their replicas. */
+  private String describeMissingMajority() {
+    for (var voters : host.readState().membership().listVoterSets()) {
+      Set<Integer> silentVoters = round.listSilentNodes(voters);
+      if (override.isDiskTrusted() && 2 * silentVoters.size() >= Math.max(1, voters.size())) {
+        return "; nodes "
+            + silentVoters
+            + " have reported no replica; start them, or see --force-members";
+      }
+    }
+    return "";
   }
 
   /**
@@ -527,6 +540,8 @@ public final class Rejoin {
     }
     Set<Integer> learners = new TreeSet<>(newestState.membership().members().learners());
     learners.removeAll(demotedVoters);
+    // A removed node exits before the configuration drops it, and never replies again.
+    knownMembers.removedNodes().forEach(learners::remove);
     silentNodes = round.listSilentNodes(learners);
     silentNodes.removeAll(emptyNodes);
     int missingCount = silentNodes.size() - learners.size() / 2;

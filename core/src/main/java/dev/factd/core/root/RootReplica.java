@@ -130,7 +130,8 @@ public final class RootReplica implements StateMachine {
             List.of(),
             layout.getReplicaCount(),
             // No shard serves without a barrier, so only this group must rule out a recovery.
-            true);
+            true,
+            layout.getRemovedNodesList());
     group =
         environment
             .getConsensusFactory()

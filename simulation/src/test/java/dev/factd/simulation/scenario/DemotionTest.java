@@ -7,6 +7,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
@@ -15,6 +16,7 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,38 @@ class DemotionTest {
       startAndWaitUntilReady(context, 0, 1, 2, 3);
 
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  /** The layout drops the node, which then exits, before the root group's configuration does. */
+  @SeededTest
+  void votersThatHaveAllRestartedDoNotWaitForARemovedLearner(long seed) {
+    try (TestCluster context = TestCluster.startWithLearners(seed, 1)) {
+      List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
+      long version = putRate(context);
+      ChangeMembershipRequest removal = ChangeMembershipRequest.newBuilder().setRemove(3).build();
+      context.callWithRetries(api -> api.changeMembership(removal));
+      context.waitUntil(
+          () -> context.cluster.getConsensus().getSavedLayout(0).getRemovedNodesList().contains(3));
+      List.of(0, 1, 2, 3).forEach(context.cluster::crashNode);
+
+      startAndWaitUntilReady(context, 0, 1, 2);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void trustedDiskWithoutAMajorityNamesTheRemedy() {
+    try (TestCluster context = new TestCluster(1)) {
+      putRate(context);
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+
+      context.cluster.startWithRecoveryFlag(0, Set.of());
+      context.runFor(15_000);
+
+      assertThat(getStatus(context, 0).getRoot().getRecoveryDetail())
+          .contains("nodes [1, 2] have reported no replica", "--force-members");
     }
   }
 

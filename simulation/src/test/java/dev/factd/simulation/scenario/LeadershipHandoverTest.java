@@ -3,10 +3,10 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.simulation.consensus.Replica;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.consensus.Replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 class LeadershipHandoverTest {
   @SeededTest
   void rollingRestartHandsOverLeadershipsWithinTheServersTimeout(long seed) {
-    ClusterSettings settings = new ClusterSettings(
+    ClusterSettings settings =
+        new ClusterSettings(
             3,
             0,
             3,
