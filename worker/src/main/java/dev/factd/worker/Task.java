@@ -89,8 +89,9 @@ final class Task {
     this.inputs = new ArrayList<>(lease.getInputsList());
   }
 
+  /** Does not change {@link #result}, which must not get the value of an aborted run. */
   Result.Builder createResult(ResultKind resultKind) {
-    return result.setCounter(lease.getCounter()).setFactId(lease.getFactId()).setKind(resultKind);
+    return Result.newBuilder().setCounter(lease.getCounter()).setFactId(lease.getFactId()).setKind(resultKind);
   }
 
   void completeRead(ReadResponse response) {

@@ -255,6 +255,49 @@ class WorkerTest {
   }
 
   @Test
+  void valueOfAnAbortedRunDoesNotCountTowardTheResultBudget() throws Exception {
+    ByteString padding = ByteString.copyFrom(new byte[1024]);
+    ByteString fallback = ByteString.copyFrom(new byte[1 << 20]);
+    startWorker(
+        Worker.builder(cluster.getOptions(0)).slots(1).rerunThreshold(Duration.ofMinutes(1)),
+        context -> {
+          try {
+            return context.getKey().equals("reader") ? context.readFact("input").concat(padding) : VALUE;
+          } catch (LeaseEndedError e) {
+            starts.release();
+            return fallback;
+          }
+        });
+    cluster.work.setHandler(
+        exchange -> {
+          for (ReadRequest read : exchange.request().getReadsList()) {
+            WorkResponse.Builder response = WorkResponse.newBuilder();
+            response
+                .addReadsBuilder()
+                .setTerm(read.getTerm())
+                .setCounter(read.getCounter())
+                .setOutcome(Outcome.OUTCOME_ACCEPTED)
+                .addInputs(createInput(KeyKind.KEY_KIND_FACT, "input", 1));
+            exchange.respond(response.build());
+          }
+          if (exchange.request().getResultsCount() > 0) {
+            answerResults(exchange, Outcome.OUTCOME_ACCEPTED);
+          }
+        });
+
+    // A slot that waits for the budget runs no further lease, so this loop would time out.
+    long maxValueCount = ResultBudget.MAX_BYTES / fallback.size();
+    for (int counter = 1; starts.availablePermits() < 2 * maxValueCount; counter += 2) {
+      LeaseBatch.Builder batch = LeaseBatch.newBuilder().setTerm(1);
+      batch.addLeasesBuilder().setCounter(counter).setKey("reader");
+      batch.addLeasesBuilder().setCounter(counter + 1L).setKey("queued");
+      stream.respond(WorkResponse.newBuilder().addLeases(batch).build());
+      attempts.take();
+      attempts.take();
+    }
+  }
+
+  @Test
   void inputThatOnlyTheAbortedRunRequestedIsUnread() throws Exception {
     startReaderBeforeQueuedLease(
         Duration.ofMinutes(1),

@@ -1,0 +1,17 @@
+# A Java worker stopped computing after aborted runs
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A worker released every lease unstarted, for ever. Its function caught `LeaseEndedError`, as a
+`catch (Throwable)` does, and returned a fallback value of 1 KiB or more.
+
+**Cause.** All runs of a lease shared one result builder, so the value of a run that a deferred read had aborted stayed in
+the task. `ResultBudget` counted it, counted the rerun's value too, and released only the latter. At 16 MiB of leaked
+bytes, every slot blocked.
+
+**Fix.** Each run builds its own result, and the task gets it only if the run was not aborted. The Python worker has no
+such budget.
+
+**Cost.** None.
+
+**Test.** `WorkerTest.valueOfAnAbortedRunDoesNotCountTowardTheResultBudget`.
