@@ -2,12 +2,16 @@
 
 import gc
 import itertools
+import signal
 import subprocess
 import sys
+import threading
 from types import FrameType
+from typing import Any
 
 import pytest
-from factd import Client, FactdError, PermanentError, Publisher
+from factd import Client, ClientOptions, FactdError, PermanentError, Publisher
+from factd._cluster import Attempt
 from factd._signals import check_is_not_held
 from fakes import FakeNode
 from harness import TIMEOUT_S, wait_until
@@ -70,6 +74,52 @@ def interrupt_publish(publisher: Publisher, event_index: int) -> bool:
         sys.setprofile(None)
         gc.enable()
     return False
+
+
+def test_main_thread_runs_no_grpc_code_during_a_call(node: FakeNode) -> None:
+    """An exception from a signal handler could leave one of gRPC's locks held, or be ignored in a finalizer."""
+    module_names = set()
+    with Client(node.address) as client:
+        gc.disable()
+        try:
+            sys.setprofile(lambda frame, *_: module_names.add(frame.f_globals.get("__name__", "")))
+            client.put("key", b"")
+            client.get("key")
+        finally:
+            sys.setprofile(None)
+            gc.enable()
+    assert "factd._calls" in module_names
+    assert not [name for name in module_names if name.startswith("grpc")]
+
+
+def test_interrupted_call_ends_its_attempt(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    node.holds_writes = True
+    attempts: list[Attempt[Any]] = []
+
+    def interrupt_write() -> None:
+        wait_until(lambda: node.writes)
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+
+    with Client(ClientOptions(node.address, timeout_s=1000)) as client:
+        start_call = client._cluster.start_call
+
+        def record_attempt(route: str, method: str, *arguments: Any) -> Attempt[Any]:
+            attempt = start_call(route, method, *arguments)
+            if method == "Write":
+                attempts.append(attempt)
+            return attempt
+
+        monkeypatch.setattr(client._cluster, "start_call", record_attempt)
+        previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        try:
+            threading.Thread(target=interrupt_write).start()
+            with pytest.raises(KeyboardInterrupt):
+                client.put("key", b"")
+        finally:
+            signal.signal(signal.SIGUSR1, previous_handler)
+        client.get("key")
+        wait_until(lambda: attempts and attempts[-1].wait_for_end())
+        assert len(attempts) == 1
 
 
 def test_close_while_a_call_starts_fails_that_call(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:
