@@ -4,13 +4,26 @@ import json
 import re
 import signal
 import threading
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest
-from harness import TIMEOUT_S, Cluster, Driver, DriverError, SingleTargetProxy, run_factd, wait_until
+from factd import Client, ClientOptions
+from factd._calls import Call
+from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest, WriteResponse
+from fakes import FakeNode
+from harness import (
+    TIMEOUT_S,
+    Cluster,
+    Driver,
+    DriverError,
+    SingleTargetProxy,
+    create_plaintext_environment,
+    run_factd,
+    wait_until,
+)
 
 MAX_VALUE_BYTES = 1 << 20
 
@@ -116,6 +129,48 @@ def test_alternating_conditional_and_unconditional_writes_share_a_hold(sdk: Driv
     ]
     assert_feed_shares_holds(sdk, name, 4 * requests, 4 * [True, False, True, True, True, False])
     assert sdk.call("scan_evidence", name) == {name: "first", f"{name}/accepted": ""}
+
+
+@pytest.mark.parametrize("is_delayed_write_conditional", [True, False])
+def test_timed_out_write_does_not_apply_after_a_later_write_of_a_tested_key(
+    cluster: Cluster,
+    node: FakeNode,
+    stack: ExitStack,
+    pytestconfig: pytest.Config,
+    name: str,
+    is_delayed_write_conditional: bool,
+) -> None:
+    """A fake node records the SDK's two writes, and the cluster receives them in the opposite order."""
+    environment = cluster.environment
+    options = ClientOptions(
+        cluster.endpoints[0],
+        ca_file=environment["FACTD_CA_FILE"],
+        token=Path(environment["FACTD_TOKEN_FILE"]).read_text(),
+    )
+    client = stack.enter_context(Client(options))
+    conditional = WriteRequest(changes=[create_put(f"{name}/owner", "")], conditions=[Condition(key=name, version=0)])
+    if is_delayed_write_conditional:
+        client.put(name, b"")
+        delayed, later, expected_keys = conditional, WriteRequest(changes=[Change(delete_evidence=name)]), []
+    else:
+        delayed, later, expected_keys = WriteRequest(changes=[create_put(name, "")]), conditional, [f"{name}/owner"]
+    sdk = Driver(pytestconfig.getoption("sdk"), create_plaintext_environment(node.address), TIMEOUT_S)
+    stack.callback(sdk.stop)
+    sdk.call("get", "key")
+    node.holds_writes = True
+    sdk.call("set_timeout", 1)
+    while not node.writes:
+        with pytest.raises(DriverError):
+            sdk.call("write_in_order", [delayed.SerializeToString().hex()])
+    sdk.call("set_timeout", TIMEOUT_S)
+    node.release_writes()
+    sdk.call("write_in_order", [later.SerializeToString().hex()])
+
+    for request in (later, delayed):
+        attempt = next(write for write in reversed(node.writes) if write.changes == request.changes)
+        Call(client._cluster, "Write", WriteResponse, time.monotonic() + TIMEOUT_S).send_request(attempt)
+
+    assert [record.key for record in client.scan_evidence(name)] == expected_keys
 
 
 def test_bulk_calls_exceed_the_limit_of_one_request(sdk: Driver, name: str) -> None:

@@ -38,6 +38,8 @@ class Writer:
         self._lock = cluster.create_lock()
         self.locks = KeyLocks(self._lock)
         self.failure_count = 0
+        # Read it after list_previous_sequences, so that an attempt either names a failed write or covers it here.
+        self.last_abandoned_sequence = 0
         self._cluster = cluster
         self._client_id = secrets.randbits(64) | 1
         self._last_sequence = 0
@@ -122,8 +124,11 @@ class Writer:
         return response
 
     def release_write(self, locks: LockSet, *, has_failed: bool) -> None:
-        self.locks.release_locks(locks)
         with self._lock:
+            # Even a published value that was refused may have replaced one whose outcome is unknown.
+            if has_failed:
+                self.last_abandoned_sequence = max(self.last_abandoned_sequence, locks.sequence)
+            self.locks.release_locks(locks)
             self.failure_count += has_failed
 
     def cancel_abandoned_writes(self, keys: Iterable[str], deadline: float) -> None:
@@ -176,7 +181,9 @@ class Writer:
                 raise create_unknown_outcome(rejection)
             if response.outcome != WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED:
                 raise rejection
-            if locks.has_later_barrier or (locks.has_later_write and _get_atomic_keys(request)):
+            # A compare-and-set on another thread is no barrier, but refuses this sequence for ever.
+            may_be_fenced = request.conditions and request.id.sequence <= self.last_abandoned_sequence
+            if may_be_fenced or locks.has_later_barrier or (locks.has_later_write and _get_atomic_keys(request)):
                 raise create_unavailable(
                     f"base_revision {request.id.base_revision} is older than the retry history,"
                     " and a later write of this client may have changed or tested some of the keys"
@@ -198,6 +205,7 @@ class _WriteCall(Call[WriteResponse]):
     def _send_attempt(self, address: str, request: Message) -> WriteResponse:
         self._failure_count = self._writer.failure_count
         self._request.previous_sequences[:] = self._writer.list_previous_sequences(self._request, self._locks)
+        self._request.last_abandoned_sequence = self._writer.last_abandoned_sequence
         return super()._send_attempt(address, self._request)
 
     def _check_progress(self, address: str, watchdog: Watchdog) -> None:

@@ -59,7 +59,8 @@ final class PendingWrite extends Call<WriteResponse> {
   /** With {@code isBlocking}, the calling thread waits for the result. */
   PendingWrite(WriteRequest request, boolean isSheddable, boolean isBlocking) {
     super(isSheddable);
-    this.request = request.toBuilder().clearId().clearPreviousSequences().build();
+    this.request =
+        request.toBuilder().clearId().clearPreviousSequences().clearLastAbandonedSequence().build();
     this.byteCount = this.request.getSerializedSize();
     this.keys = request.getChangesList().stream().map(ChangeKeys::getKey).toList();
     this.changedKeys =

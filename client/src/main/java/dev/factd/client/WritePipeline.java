@@ -190,6 +190,9 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return;
     }
     overlaps.removeWrite(write, isOutcomeUnknown);
+    if (isOutcomeUnknown) {
+      predecessors.recordAbandonedWrite(write);
+    }
     List<PendingWrite> successors = predecessors.removeWrite(write);
     write.sequence = 0;
     if (!write.hasAnswer && !successors.isEmpty()) {

@@ -58,6 +58,13 @@ final class WritePredecessors {
    */
   private final SetMultimap<PendingWrite, PendingWrite> successors = LinkedHashMultimap.create();
 
+  private long lastAbandonedSequence;
+
+  /** Later attempts do not name {@code write}, so they make the cluster refuse it after them. */
+  void recordAbandonedWrite(PendingWrite write) {
+    lastAbandonedSequence = Math.max(lastAbandonedSequence, write.sequence);
+  }
+
   void addWrite(PendingWrite write) {
     write.isBarrier = false;
     write.modesByKey.forEach(
@@ -122,6 +129,7 @@ final class WritePredecessors {
       if (requireNonNull(write.batch).getRemainingNanos(nowNanos) >= minRemainingNanos) {
         survivors.add(write);
       } else if (!write.isFinished()) {
+        recordAbandonedWrite(write);
         queue.addAll(removeWrite(write));
         failureHandler.accept(write);
       }
@@ -131,7 +139,7 @@ final class WritePredecessors {
 
   /** Returns the request of the next attempt, with its {@code previous_sequences}. */
   WriteRequest createRequest(PendingWrite write) {
-    if (!write.isBarrier && atomicWritesByKey.isEmpty()) {
+    if (!write.isBarrier && atomicWritesByKey.isEmpty() && lastAbandonedSequence == 0) {
       return write.request;
     }
     Set<Long> sequences = new LinkedHashSet<>();
@@ -146,7 +154,10 @@ final class WritePredecessors {
         addSequencesThroughBarrier(getQueue(key).writes.headSet(write, false), sequences);
       }
     }
-    return write.request.toBuilder().addAllPreviousSequences(sequences).build();
+    return write.request.toBuilder()
+        .addAllPreviousSequences(sequences)
+        .setLastAbandonedSequence(lastAbandonedSequence)
+        .build();
   }
 
   /** The cluster admits the last barrier only after the writes before it. */

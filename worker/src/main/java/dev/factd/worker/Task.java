@@ -91,7 +91,10 @@ final class Task {
 
   /** Does not change {@link #result}, which must not get the value of an aborted run. */
   Result.Builder createResult(ResultKind resultKind) {
-    return Result.newBuilder().setCounter(lease.getCounter()).setFactId(lease.getFactId()).setKind(resultKind);
+    return Result.newBuilder()
+        .setCounter(lease.getCounter())
+        .setFactId(lease.getFactId())
+        .setKind(resultKind);
   }
 
   void completeRead(ReadResponse response) {

@@ -262,7 +262,9 @@ class WorkerTest {
         Worker.builder(cluster.getOptions(0)).slots(1).rerunThreshold(Duration.ofMinutes(1)),
         context -> {
           try {
-            return context.getKey().equals("reader") ? context.readFact("input").concat(padding) : VALUE;
+            return context.getKey().equals("reader")
+                ? context.readFact("input").concat(padding)
+                : VALUE;
           } catch (LeaseEndedError e) {
             starts.release();
             return fallback;

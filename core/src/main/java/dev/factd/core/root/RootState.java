@@ -149,6 +149,12 @@ final class RootState {
           response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
     }
     checkWrite(request, hashes, response);
+    if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+        && history.isFenced(request, hashes)) {
+      return WriteHistory.buildResponse(
+          response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));
+    }
+    history.fenceAbandonedWrites(request, hashes, revision);
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
       for (int index = 0; index < hashes.length; index++) {
         long hash = hashes[index];

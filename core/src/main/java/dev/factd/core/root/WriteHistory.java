@@ -1,8 +1,11 @@
 package dev.factd.core.root;
 
 import com.google.common.hash.Hashing;
+import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInputStream;
@@ -28,6 +31,10 @@ final class WriteHistory {
 
   // In a snapshot, this bit of the count says that KeyClaims follow the ring.
   private static final int CLAIMS_FLAG = Integer.MIN_VALUE;
+
+  // Salts of the claims that refuse an abandoned write's change of a key, or its condition on one.
+  private static final long CHANGE_FENCE = 0x9E3779B97F4A7C15L;
+  private static final long CONDITION_FENCE = 0xC2B2AE3D27D4EB4FL;
 
   private KeyClaims claims = new KeyClaims();
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
@@ -140,6 +147,52 @@ final class WriteHistory {
       }
     }
     return true;
+  }
+
+  /** Whether {@link #fenceAbandonedWrites} of a later write covers {@code request}. */
+  boolean isFenced(WriteRequest request, long[] changedHashes) {
+    if (claims.isEmpty()) {
+      return false;
+    }
+    for (long identity : listFences(request, changedHashes, CHANGE_FENCE, CONDITION_FENCE)) {
+      if (claims.hasLaterClaim(identity, request.getId().getSequence())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Keeps the client's abandoned writes from testing a key that {@code request} changes, and from
+   * changing a key that it tests. {@link #claimKey} orders only two changes of a key.
+   */
+  void fenceAbandonedWrites(WriteRequest request, long[] changedHashes, long revision) {
+    WriteId id = request.getId();
+    long sequence = Math.min(request.getLastAbandonedSequence(), id.getSequence() - 1);
+    if (sequence <= 0) {
+      return;
+    }
+    for (long identity : listFences(request, changedHashes, CONDITION_FENCE, CHANGE_FENCE)) {
+      if (!claims.hasLaterClaim(identity, sequence)) {
+        claims.addClaim(identity, id.getClientId(), sequence + 1, revision);
+      }
+    }
+  }
+
+  /** Returns the identity of one claim for each changed key and each condition. */
+  private static long[] listFences(
+      WriteRequest request, long[] changedHashes, long changedKeySalt, long testedKeySalt) {
+    long clientId = request.getId().getClientId();
+    long[] identities = new long[changedHashes.length + request.getConditionsCount()];
+    int index = 0;
+    for (long hash : changedHashes) {
+      identities[index++] = combine(clientId ^ changedKeySalt, hash);
+    }
+    for (Condition condition : request.getConditionsList()) {
+      identities[index++] =
+          combine(clientId ^ testedKeySalt, KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+    }
+    return identities;
   }
 
   private void add(long identity, long revision, long detail) {

@@ -371,6 +371,30 @@ class RootStateTest {
     assertThat(state.table.getRowCount(KeyHash.EVIDENCE)).isEqualTo(expectedRowCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, rate, WRITE_OUTCOME_HISTORY_EXPIRED",
+    "1, 3, rate, WRITE_OUTCOME_APPLIED",
+    "1, 2, fee, WRITE_OUTCOME_APPLIED",
+    "2, 2, rate, WRITE_OUTCOME_APPLIED"
+  })
+  void failedConditionFencesOnlyTheAbandonedWritesOfItsClientAndKey(
+      long clientId, long sequence, String key, WriteOutcome expectedOutcome) {
+    RootState state = new RootState(new EvidenceTable());
+    WriteRequest later =
+        createPut(1, 4, "rate").toBuilder()
+            .addConditions(Condition.newBuilder().setKey("rate").setVersion(5))
+            .setLastAbandonedSequence(2)
+            .build();
+
+    RootState.Applied applied =
+        state.applyEntry(7, createEntry(later, createPut(clientId, sequence, key)));
+
+    assertThat(applied.responses())
+        .extracting(WriteResponse::getOutcome)
+        .containsExactly(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED, expectedOutcome);
+  }
+
   private static WriteRequest createConditionalPut(long clientId, long version) {
     return createPut(clientId, 1, "rate").toBuilder()
         .addConditions(Condition.newBuilder().setKey("rate").setVersion(version))
