@@ -1,7 +1,7 @@
 """Lets a signal handler close a client, although the code that it has interrupted may hold the client's locks.
 
 Enter those locks directly. Condition and contextmanager run Python code after they acquire a lock, and an exception
-from a signal handler there leaves it locked. gRPC uses Condition, so the main thread leaves its calls to another thread.
+from a signal handler there leaves it locked. gRPC uses Condition, so its calls never run on the main thread.
 """
 
 import os

@@ -287,15 +287,18 @@ class WorkerTest {
           }
         });
 
-    // A slot that waits for the budget runs no further lease, so this loop would time out.
+    // A slot that waits for the budget starts no rerun, so a leak makes this loop time out.
+    int rerunCommitCount = 0;
     long maxValueCount = ResultBudget.MAX_BYTES / fallback.size();
-    for (int counter = 1; starts.availablePermits() < 2 * maxValueCount; counter += 2) {
+    for (int counter = 1; rerunCommitCount < 2 * maxValueCount; counter += 2) {
       LeaseBatch.Builder batch = LeaseBatch.newBuilder().setTerm(1);
       batch.addLeasesBuilder().setCounter(counter).setKey("reader");
       batch.addLeasesBuilder().setCounter(counter + 1L).setKey("queued");
       stream.respond(WorkResponse.newBuilder().addLeases(batch).build());
-      attempts.take();
-      attempts.take();
+      boolean areAccepted =
+          List.of(attempts.take(), attempts.take()).stream().allMatch(Attempt::isAccepted);
+      int abortCount = starts.drainPermits();
+      rerunCommitCount += areAccepted ? abortCount : 0;
     }
   }
 
