@@ -13,7 +13,9 @@ public enum MemoryLevel {
   /** Longer values and results. */
   GROWTH(90, 80),
   /** Values and results that are longer by at most {@link #MAX_VARIATION_BYTES}. */
-  VARIATION(93, 83);
+  VARIATION(93, 83),
+  /** The withdrawal and the index postings of a failed run, which take no heap. */
+  FAILURE(96, 100);
 
   public static final int MAX_VARIATION_BYTES = 64;
 

@@ -13,6 +13,8 @@ import java.util.Objects;
 final class MemoryForecast {
   private static final int COMMIT_SAMPLE_SIZE = 32;
   private static final int SPLIT_SAMPLE_SIZE = 256;
+  private static final int EPOCH_GROWTH_BYTES = 36;
+  private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
   private MemoryForecast() {}
 
@@ -31,6 +33,24 @@ final class MemoryForecast {
         (double) (sample.size() - lengths.length) / Math.max(1, sample.size());
     return MemorySize.ofRecord(Math.max(MemoryAdmission.RESERVED_COMMIT_BYTES, length))
         .multipliedBy(uncommittedShare * store.getTable().getSize());
+  }
+
+  /**
+   * Returns what the commits grow by after the first recovery or restore. It raises versions,
+   * revisions and terms to the microseconds since 1970, whose encoding has 8 bytes.
+   */
+  static MemorySize estimateEpochGrowth(FactStore store) {
+    List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
+    long growingCount =
+        sample.stream()
+            .filter(
+                record -> record.isCommitted() && record.getValidatedRevision() < MIN_8_BYTE_VARINT)
+            .count();
+    return MemorySize.ofOffHeap(
+        EPOCH_GROWTH_BYTES
+            * growingCount
+            * store.getTable().getSize()
+            / Math.max(1, sample.size()));
   }
 
   /** Returns the memory of a replica once all its facts have a commit. */

@@ -22,7 +22,10 @@ import java.util.Set;
  */
 final class MemoryReporter {
   // The records of one table that one heartbeat interval may visit.
-  private static final int COMPACTION_STEP_SIZE = 16_384;
+  private static final int COMPACTION_STEP_SIZE = 49_152;
+  // The growth after a recovery may take one part in this many of a limit, above the levels that
+  // count expected bytes.
+  private static final int EPOCH_ALLOWANCE_DIVISOR = 20;
 
   final MemoryReports reports = new MemoryReports();
   final MemoryAdmission admission = new MemoryAdmission();
@@ -58,12 +61,14 @@ final class MemoryReporter {
     }
     ClusterLayout layout = member.getLayout();
     MemorySize expectedSize = MemorySize.ZERO;
+    MemorySize epochSize = MemorySize.ZERO;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardReplica replica = member.shards.getReplica(shard);
       FactStore store = member.getLocalStore(shard);
       MemorySize shardSize = reports.getShardSize(shard);
       if (replica != null && store != null) {
         expectedSize = expectedSize.plus(MemoryForecast.estimateFirstCommits(store));
+        epochSize = epochSize.plus(MemoryForecast.estimateEpochGrowth(store));
         if (replica.getLeadership() != null && shard < member.getShardCount()) {
           addShardSizes(report, shard, store);
         }
@@ -74,9 +79,14 @@ final class MemoryReporter {
       }
     }
     for (MemoryLimit limit : limits) {
+      long epochBytes =
+          MemoryLevel.selectBytes(epochSize, limit.getKind())
+              - limit.getLimitBytes() / EPOCH_ALLOWANCE_DIVISOR;
       report.addLimits(
           limit.toBuilder()
-              .setExpectedBytes(MemoryLevel.selectBytes(expectedSize, limit.getKind())));
+              .setExpectedBytes(
+                  MemoryLevel.selectBytes(expectedSize, limit.getKind())
+                      + Math.max(0, epochBytes)));
     }
     return report.build();
   }

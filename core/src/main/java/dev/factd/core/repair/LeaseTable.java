@@ -272,6 +272,10 @@ final class LeaseTable {
       release(lease, cause);
       return;
     }
+    if (!runAdmission.admitFailure(task, term.log().getLatest(task.hash), computation)) {
+      deferForMemory(lease, cause);
+      return;
+    }
     end(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
     attempt.areInputsOmitted = areInputsOmitted;

@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.input.Computation;
@@ -48,6 +49,23 @@ final class RunAdmission {
     return admitGrowth(addedKeyCount, addedInputCount);
   }
 
+  /**
+   * Returns whether the task's first failure fits. A withdrawal moves {@code record} to a larger
+   * cell, and the old cell stays allocated until a compaction.
+   */
+  boolean admitFailure(Task task, @Nullable FactRecord record, Computation computation) {
+    if (task.attempt != null || record == null) {
+      return true;
+    }
+    long cellBytes =
+        record.hasValue() ? MemorySize.ofRecord(record.getBytes().length).offHeapBytes() : 0;
+    MemorySize size =
+        MemorySize.ofOffHeap(cellBytes + countKeys(computation) * CLOSURE_KEY_SIZE.offHeapBytes());
+    MemoryAdmission.Refusal refusal = admitStep(size, MemoryLevel.FAILURE);
+    // Other unreported steps have been admitted below a lower level.
+    return refusal == null || refusal.isTemporary();
+  }
+
   /** Returns whether a task may keep {@code addedKeyCount} further keys. */
   boolean admitKeys(int addedKeyCount) {
     return admitGrowth(addedKeyCount, 0) == null;
@@ -62,7 +80,11 @@ final class RunAdmission {
             .multipliedBy(addedKeyCount)
             .plus(REQUIRED_INPUT_SIZE.multipliedBy(addedInputCount))
             .getIncrease();
-    MemoryAdmission.Refusal refusal = admission.tryReserve(size, MemoryLevel.GROWTH);
+    return admitStep(size, MemoryLevel.GROWTH);
+  }
+
+  private MemoryAdmission.@Nullable Refusal admitStep(MemorySize size, MemoryLevel level) {
+    MemoryAdmission.Refusal refusal = admission.tryReserve(size, level);
     if (refusal == null) {
       admission.endStep(size);
     }

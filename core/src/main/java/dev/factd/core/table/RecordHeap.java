@@ -34,8 +34,7 @@ final class RecordHeap {
   // stays on the Java heap: its handle is negative, and holds an index in largeArrays.
   private static final int LENGTH_SHIFT = 48;
 
-  // Up to one part in this many of the pages may be free before an evacuation starts, and one
-  // evacuation moves about as much.
+  // Up to one part in this many of the pages may be free before an evacuation starts.
   private static final int SLACK_DIVISOR = 16;
 
   /** Pages that are allocated and released together. */
@@ -223,9 +222,12 @@ final class RecordHeap {
   void startEvacuation() {
     List<Allocation> candidates = new ArrayList<>(allocations);
     candidates.sort(Comparator.comparingDouble(Allocation::getUtilization));
-    long budgetBytes = (long) pageCount * PAGE_BYTES / SLACK_DIVISOR;
+    // An evacuation may allocate all that it moves before it releases any memory.
+    long pageBytes = (long) pageCount * PAGE_BYTES;
+    long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / SLACK_DIVISOR;
     for (Allocation allocation : candidates) {
-      if (budgetBytes <= 0 || allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR) {
+      if ((isEvacuating() && allocation.liveBytes > budgetBytes)
+          || allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR) {
         break;
       }
       budgetBytes -= allocation.liveBytes;

@@ -1,6 +1,7 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +13,13 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 1 nears its memory limit. It neither receives the requests nor leads a group. */
 class MemoryLimitsTest {
@@ -80,6 +86,82 @@ class MemoryLimitsTest {
           .contains("lacks the memory");
       assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     }
+  }
+
+  @SeededTest
+  void commitsCountWithTheirSizeAfterARecovery(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      DefineRequest request =
+          context.createDefineRequest(
+              IntStream.range(0, 3_000).mapToObj(index -> "quote/" + index).toList());
+      context.callWithRetries(api -> api.define(request));
+      context.startWorker();
+      context.runFor(20_000);
+
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 600_000));
+      context.runFor(500);
+
+      assertThatThrownBy(() -> context.putEvidence("fee", 1)).hasMessageContaining("75%");
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 700_000));
+      context.runFor(500);
+      context.putEvidence("fee", 1);
+    }
+  }
+
+  @SeededTest
+  void failureThatDoesNotFitIsRepeatedLater(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      context.putEvidence("rate", 2);
+      setUsedPercent(context, 97);
+
+      context.waitFor(
+          worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+      context.runFor(200);
+
+      assertThat(context.lookupFact(0, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      setUsedPercent(context, 50);
+      context.waitFor(
+          worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+      context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An attempt is indexed without regard to the postings of the fact's commit",
+      withExceptions = OpenBugException.class)
+  void failedRunsAddNoPostingsForTheKeysOfTheirCommits() {
+    try (TestCluster context = new TestCluster(1)) {
+      Program program =
+          new Program(
+              TestCluster.FUNCTION,
+              List.of(new Program.FailIf(Key.ofEvidence("rate"), 13)),
+              1_000,
+              0);
+      List<String> keys = IntStream.range(0, 10_000).mapToObj(index -> "quote/" + index).toList();
+      keys.forEach(key -> context.defineFact(key, program));
+      context.startWorker();
+      context.runFor(20_000);
+      long indexBytes = measureIndexBytes(context);
+      assertThat(indexBytes).isPositive();
+
+      context.putEvidence("rate", 13);
+      context.runFor(5_000);
+
+      context.waitForStatus(keys.getLast(), FactStatus.FACT_STATUS_FAILED);
+      assertBugIsFixed(() -> assertThat(measureIndexBytes(context)).isEqualTo(indexBytes));
+    }
+  }
+
+  /** Only the leader has an index. */
+  private static long measureIndexBytes(TestCluster context) {
+    return context.getStatus(SHARD_LEADER).getShards(0).getMemoryBytes()
+        - context.getStatus((SHARD_LEADER + 1) % 3).getShards(0).getMemoryBytes();
   }
 
   private static void setUsedPercent(TestCluster context, int percent) {
