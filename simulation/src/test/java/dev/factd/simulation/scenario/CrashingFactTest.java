@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -9,6 +10,11 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
 import dev.factd.simulation.client.Job;
+import dev.factd.testsupport.OpenBugException;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fact that crashes its workers costs a bounded number of crashes, whatever its inputs do. */
 class CrashingFactTest {
@@ -95,6 +101,48 @@ class CrashingFactTest {
       context.runFor(600);
 
       assertThat(worker.hasJob()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader learns that a fact crashes its worker only from such crashes",
+      withExceptions = OpenBugException.class)
+  void fewCrashingFactsDoNotDoubleTheTimeOfAStorm() {
+    long baselineNanos = measureStormNanos(0);
+
+    long stormNanos = measureStormNanos(5);
+
+    assertBugIsFixed(() -> assertThat(stormNanos).isLessThan(2 * baselineNanos));
+  }
+
+  /** Returns the time for 200 other facts, on a worker that takes 2 s to restart. */
+  private static long measureStormNanos(int crashingCount) {
+    try (TestCluster context = new TestCluster(1)) {
+      Set<String> staleKeys = new HashSet<>();
+      for (int index = 0; index < 200; index++) {
+        staleKeys.add("quote/" + index);
+        context.defineFact("quote/" + index);
+        if (index % 40 == 0 && index / 40 < crashingCount) {
+          context.defineFact("crash/" + index);
+        }
+      }
+      long startNanos = context.scheduler.getTimeNanos();
+      ManualWorker worker = startWorker(context);
+      while (!staleKeys.isEmpty()) {
+        Job job = worker.takeJob();
+        if (job.needsStartConfirmation()) {
+          worker.confirmStart(job);
+        }
+        if (job.getKey().startsWith("crash/")) {
+          worker.close();
+          context.runFor(2_000);
+          worker = startWorker(context);
+        } else if (worker.commitJob(job) == Outcome.OUTCOME_ACCEPTED) {
+          staleKeys.remove(job.getKey());
+        }
+      }
+      return context.scheduler.getTimeNanos() - startNanos;
     }
   }
 

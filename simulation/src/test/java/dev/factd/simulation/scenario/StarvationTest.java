@@ -47,6 +47,26 @@ class StarvationTest {
     }
   }
 
+  /** Each write makes 12.5 s of work, and the total can commit only if a hold lasts as long. */
+  @Test
+  @ExpectedToFail(
+      value = "A starved fact's hold includes the backlog of its inputs",
+      withExceptions = OpenBugException.class)
+  void overloadBehindATotalHoldsNoWriteForMoreThanEightSeconds() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = createKeys("quote/", 1_000);
+      keys.forEach(key -> defineFact(context, key, 200, Key.ofEvidence("rate")));
+      defineFact(context, "total", 1, keys.stream().map(Key::ofFact).toArray(Key[]::new));
+      keys.add("total");
+      startRepairs(context, keys);
+
+      int holdMillis = runChurn(context, 60, keys, _ -> List.of("rate")).holdMillis.getMax();
+
+      assertThat(holdMillis).isLessThan(16_100);
+      assertBugIsFixed(() -> assertThat(holdMillis).isLessThan(8_100));
+    }
+  }
+
   @SeededTest
   void newFactBehindAWideInputCommits(long seed) {
     try (TestCluster context = new TestCluster(seed, 3)) {

@@ -18,6 +18,7 @@ import dev.factd.protocol.RepairProgress;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.testsupport.OpenBugException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,85 @@ class TaskEvictionTest {
       RepairProgress progress = waitForPut(context, "rate", INVALID_VALUE);
 
       assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An evicted fact with unknown keys counts as a stale dependent of every write",
+      withExceptions = OpenBugException.class)
+  void evictedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<Program.Step> steps = new ArrayList<>();
+      IntStream.range(0, 300)
+          .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
+      steps.addAll(QUOTE.steps());
+      context.defineFact("cost", new Program(FUNCTION, steps, 1_000, 0));
+      List<String> keys =
+          defineFacts(
+              context, 4 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
+      context.startWorker();
+      keys.forEach(context::waitUntilValid);
+      limitTasks(context);
+      context.putEvidence("rate", INVALID_VALUE);
+      context.runFor(5_000);
+
+      assertBugIsFixed(
+          () ->
+              assertThat(
+                      waitForRepairs(
+                          context, context.putEvidence("other", 1).getRevision(), 35_000))
+                  .isEqualTo(DONE));
+
+      assertThat(waitForRepairs(context, context.putEvidence("rate", 2).getRevision(), 35_000))
+          .isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failed task exceeds its share of the heap",
+      withExceptions = OpenBugException.class)
+  void failedTasksAreEvictedAlthoughAsManyQueuedOnesFit() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitQuotes(context, MAX_TASK_COUNT * 3 / 4);
+
+      context.putEvidence("rate", INVALID_VALUE);
+      context.runFor(3_000);
+
+      assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
+      assertBugIsFixed(
+          () ->
+              assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3));
+    }
+  }
+
+  /** The worker needs 12 s to retry the failed facts. */
+  @Test
+  @ExpectedToFail(
+      value = "A pass replaces every failed task with a queued one",
+      withExceptions = OpenBugException.class)
+  void retriesOfEvictedFactsDoNotDelayOtherFactsOfTheFunction() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> healthyKeys = IntStream.range(0, 4).mapToObj(index -> "fee/" + index).toList();
+      healthyKeys.forEach(key -> context.defineFact(key, Key.ofEvidence("vat")));
+      defineFacts(context, 2_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
+      context.startWorker();
+      context.runFor(20_000);
+      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      context.putEvidence("rate", INVALID_VALUE);
+      context.runFor(60_000);
+
+      for (int vat = 0; vat < 20; vat++) {
+        context.putEvidence("vat", vat);
+        context.runFor(2_000);
+
+        assertBugIsFixed(
+            () ->
+                assertThat(healthyKeys)
+                    .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID));
+      }
     }
   }
 
