@@ -33,7 +33,7 @@ public final class Backups {
     return builder.startAndWait(TIMEOUT);
   }
 
-  static JsonNode createBackup(LocalCluster cluster, Path backup) throws IOException {
+  public static JsonNode createBackup(LocalCluster cluster, Path backup) throws IOException {
     String endpoints = String.join(",", cluster.getEndpoints());
     return runFactd(
             "backup",

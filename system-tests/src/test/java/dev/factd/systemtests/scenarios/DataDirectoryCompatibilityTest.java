@@ -3,6 +3,7 @@ package dev.factd.systemtests.scenarios;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.ARCHIVE_FILE;
+import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.BACKUP_DIRECTORY;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.CONTENT_FILE;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.DEPENDENT_COUNT;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.DISABLE_SWEEP_FLAG;
@@ -18,13 +19,20 @@ import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.server.backup.BackupDirectory;
+import dev.factd.server.backup.Restorer;
+import dev.factd.server.config.NodeInfoConverter;
 import dev.factd.worker.Worker;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,17 +40,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every version must open the data directories that {@link DataDirectoryWriterMain} wrote with
- * earlier ones. If this test fails, fix the server: a stored fixture never changes.
+ * Every version must open the data directories and backups that {@link DataDirectoryWriterMain}
+ * wrote with earlier ones. If this test fails, fix the server: a stored fixture never changes.
  */
 class DataDirectoryCompatibilityTest {
+  /** Later than every fixture, whatever the clock of this host says. */
+  private static final Instant RESTORE_TIME = Instant.parse("2100-01-01T00:00:00Z");
+
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"release-0.1.0", "release-0.2.0", "release-0.3.0", "release-0.4.0"})
+  @ValueSource(
+      strings = {
+        "release-0.1.0",
+        "release-0.2.0",
+        "release-0.3.0",
+        "release-0.4.0",
+        "release-0.5.0"
+      })
   void nodeServesAndRepairsStoredContent(String fixtureName) throws Exception {
-    Path fixture =
-        Path.of(Resources.getResource(DataDirectoryCompatibilityTest.class, fixtureName).toURI());
+    Path fixture = findFixture(fixtureName);
     extractArchive(fixture.resolve(ARCHIVE_FILE), directory.resolve("node-0"));
     try (LocalCluster cluster =
         LocalCluster.builder(directory)
@@ -61,6 +78,44 @@ class DataDirectoryCompatibilityTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "release-0.5.0")
+  void restoredNodeServesAndRepairsStoredBackup(String fixtureName) throws Exception {
+    Path fixture = findFixture(fixtureName);
+    try (PortReservation ports = PortReservation.reserveAny(1)) {
+      NodeInfo node =
+          new NodeInfoConverter().convert(LocalCluster.formatNodeAddresses(ports.getBasePort(), 1));
+      Restorer.Result result =
+          new Restorer(directory, List.of(node), null)
+              .restoreBackup(new BackupDirectory(fixture.resolve(BACKUP_DIRECTORY)), RESTORE_TIME);
+      assertThat(result.backup().subscriptionNames()).containsExactlyInAnyOrderElementsOf(SECTIONS);
+      try (LocalCluster cluster =
+          LocalCluster.builder(directory)
+              .setNodeCount(1)
+              .setBasePort(ports.getBasePort())
+              .addServerArguments(DISABLE_SWEEP_FLAG, "--cluster-id=" + result.clusterId())
+              .startAndWait(TIMEOUT)) {
+        checkRestoredContent(
+            ClientOptions.of(cluster.getEndpoints()).withTimeout(TIMEOUT), fixture);
+      }
+    }
+  }
+
+  private static void checkRestoredContent(ClientOptions options, Path fixture) throws IOException {
+    try (FactdClient client = FactdClient.connect(options)) {
+      assertThat(StoredContent.listRecords(client))
+          .containsExactlyElementsOf(
+              Files.readAllLines(fixture.resolve(CONTENT_FILE)).stream()
+                  .filter(line -> line.startsWith("evidence ") || line.startsWith("fact "))
+                  .toList());
+      SECTIONS.forEach(section -> checkRepair(client, options, section));
+    }
+  }
+
+  private static Path findFixture(String name) throws URISyntaxException {
+    return Path.of(Resources.getResource(DataDirectoryCompatibilityTest.class, name).toURI());
   }
 
   /** Changes a key that the dependents reach only through a stored closure segment. */

@@ -15,6 +15,7 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.systemtests.backup.Backups;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
 import java.io.IOException;
@@ -28,12 +29,13 @@ import java.util.zip.ZipOutputStream;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Writes a fixture for {@link DataDirectoryCompatibilityTest} into the directory in its first
- * argument. Keys with "snapshot/" are stored in the snapshots, and those with "log/" only in the
- * logs. Add a fixture for each release, and never replace one.
+ * Writes a data directory, its backup and its listing for {@link DataDirectoryCompatibilityTest}
+ * into the directory in its first argument. Keys with "snapshot/" are stored in the snapshots, and
+ * those with "log/" only in the logs. Add a fixture for each release, and never replace one.
  */
 final class DataDirectoryWriterMain {
   static final String ARCHIVE_FILE = "data-directory.zip";
+  static final String BACKUP_DIRECTORY = "backup";
   static final String CONTENT_FILE = "content.txt";
   static final String DISABLE_SWEEP_FLAG = "--sweep-interval-ms=86400000";
   static final List<String> SECTIONS = List.of("snapshot/", "log/");
@@ -99,6 +101,7 @@ final class DataDirectoryWriterMain {
     splitShards(4);
     commitInEveryShard();
     Files.write(outputDirectory.resolve(CONTENT_FILE), StoredContent.listContent(client));
+    Backups.createBackup(cluster.getProcesses(), outputDirectory.resolve(BACKUP_DIRECTORY));
     node.kill();
     writeArchive(outputDirectory.resolve(ARCHIVE_FILE));
   }

@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 final class StoredContent {
   private StoredContent() {}
 
-  /** Requires that every subscription has an unacknowledged notice of each shard's last commit. */
-  static List<String> listContent(FactdClient client) {
+  /** Lists the evidence and the facts, which a backup keeps too. */
+  static List<String> listRecords(FactdClient client) {
     List<String> lines = new ArrayList<>();
     client
         .scanEvidence("")
@@ -44,6 +44,12 @@ final class StoredContent {
     client
         .scanFacts("")
         .forEachRemaining(fact -> lines.add(describeFact(client, fact.getDefinition().getKey())));
+    return lines.stream().sorted().toList();
+  }
+
+  /** Requires that every subscription has an unacknowledged notice of each shard's last commit. */
+  static List<String> listContent(FactdClient client) {
+    List<String> lines = new ArrayList<>(listRecords(client));
     NodeStatus status = client.getNodeStatus();
     lines.add("tombstones count=" + status.getTombstoneCount());
     for (ShardStatus shard : status.getShardsList()) {
