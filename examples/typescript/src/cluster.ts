@@ -9,6 +9,7 @@ import type { Topology__Output as Topology } from "./generated/factd/v1/Topology
 
 const RETRY_DELAY_MS = 100;
 const CALL_TIMEOUT_MS = 20_000;
+const KEEPALIVE_INTERVAL_MS = 5_000;
 const PERMANENT_CODES = [
   grpc.status.INVALID_ARGUMENT,
   grpc.status.NOT_FOUND,
@@ -33,6 +34,9 @@ export function connectNode(address: string): FactdClient {
     "grpc.max_receive_message_length": 64 << 20,
     "grpc.initial_reconnect_backoff_ms": RETRY_DELAY_MS,
     "grpc.max_reconnect_backoff_ms": RETRY_DELAY_MS,
+    // A subscriber sends nothing while it gets nothing, so only a ping reveals a half-open connection.
+    "grpc.keepalive_time_ms": KEEPALIVE_INTERVAL_MS,
+    "grpc.keepalive_timeout_ms": KEEPALIVE_INTERVAL_MS,
   });
 }
 

@@ -3,9 +3,12 @@ import * as grpc from "@grpc/grpc-js";
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { createConnection, createServer, type AddressInfo, type Socket } from "node:net";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { api } from "./cluster";
 import type { ConsumeRequest__Output as ConsumeRequest } from "./generated/factd/v1/ConsumeRequest";
@@ -20,7 +23,14 @@ function createBatch(...versions: number[]): ConsumeResponse {
 async function startSubscriber(context: TestContext, responses: ConsumeResponse[]) {
   const server = new grpc.Server();
   const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
-  const clientAddress = `127.0.0.1:${port}`;
+  const proxiedSockets: Socket[] = [];
+  const proxy = createServer((socket) => {
+    const upstream = createConnection(port, "127.0.0.1");
+    proxiedSockets.push(socket, upstream);
+    socket.on("error", () => upstream.destroy()).pipe(upstream.on("error", () => socket.destroy())).pipe(socket);
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const clientAddress = `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
   const acknowledgedVersions: string[] = [];
   const respondWith = (response: object) => (_: unknown, done: grpc.sendUnaryData<object>) => done(null, response);
   server.addService(api.factd.v1.Factd.service as grpc.ServiceDefinition, {
@@ -38,8 +48,10 @@ async function startSubscriber(context: TestContext, responses: ConsumeResponse[
   context.after(() => {
     child.kill();
     server.forceShutdown();
+    proxy.close();
+    proxiedSockets.forEach((socket) => socket.destroy());
   });
-  return { child, acknowledgedVersions };
+  return { child, acknowledgedVersions, proxiedSockets };
 }
 
 test("old notices are skipped, and a recreated subscription is an error", { timeout: 60_000 }, async (context) => {
@@ -77,4 +89,17 @@ test("a batch is not acknowledged while it is in the output buffer", { timeout: 
 
   await once(child, "exit");
   assert.deepEqual(acknowledgedVersions, []);
+});
+
+test("a stream on a half-open connection is replaced", { timeout: 60_000 }, async (context) => {
+  // The empty response has no acknowledgement, so only a new stream gets the second batch.
+  const responses = [createBatch(1), {}, createBatch(2)];
+  const { child, acknowledgedVersions, proxiedSockets } = await startSubscriber(context, responses);
+  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+  await lines.next();
+  while (acknowledgedVersions.length === 0) await sleep(10);
+
+  proxiedSockets.forEach((socket) => socket.unpipe().pause());
+
+  assert.equal(JSON.parse((await lines.next()).value).version, "2");
 });

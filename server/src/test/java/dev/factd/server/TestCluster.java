@@ -127,6 +127,10 @@ public final class TestCluster implements AutoCloseable {
         .until(() -> sendRequest(createRequest(nodeId, "GET", "/readyz", "")).statusCode() == 200);
   }
 
+  JavaProcess getProcess(int processIndex) {
+    return processes.get(processIndex);
+  }
+
   /** Processes are numbered in the order of their start. */
   String readLog(int processIndex) throws IOException {
     return Files.readString(directory.resolve("process-" + processIndex + ".log"));

@@ -66,7 +66,7 @@ public final class HttpGateway {
         Stream.of(
                 new ApiRoutes(node, responseBudget).getRoutes(),
                 new InspectionRoutes(node).getRoutes(),
-                new NoticeRoutes(config).getRoutes(),
+                new NoticeRoutes(config, node).getRoutes(),
                 new MonitoringRoutes(config, node).getRoutes())
             .flatMap(List::stream)
             .toList();

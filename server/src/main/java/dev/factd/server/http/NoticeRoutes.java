@@ -3,9 +3,12 @@ package dev.factd.server.http;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
+import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.server.grpc.Errors;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Notices as server-sent events. Each stream is a consumer of the client SDK, with the caller's
@@ -33,6 +37,12 @@ final class NoticeRoutes {
 
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
+  /** Needs only a barrier. Readiness is no substitute: an unready node can still relay notices. */
+  private static final GetRequest PROBE = GetRequest.newBuilder().addKeys("factd.probe").build();
+
+  /** Each heartbeat has one probe, so this outlasts an election. */
+  private static final int MAX_UNANSWERED_PROBE_COUNT = 6;
+
   /**
    * @param ids the subscription's ids on this stream and the client's earlier ones
    * @param sentVersions the last version that was sent for each shard
@@ -44,11 +54,13 @@ final class NoticeRoutes {
       Map<Integer, Long> sentVersions) {}
 
   private final HttpConfig config;
+  private final NodeApi node;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
   private final Map<HttpCall, OpenStream> streams = new ConcurrentHashMap<>();
 
-  NoticeRoutes(HttpConfig config) {
+  NoticeRoutes(HttpConfig config, NodeApi node) {
     this.config = config;
+    this.node = node;
   }
 
   List<Route> getRoutes() {
@@ -99,20 +111,45 @@ final class NoticeRoutes {
     events.sendEvent("notices", batch);
   }
 
-  /** Returns or throws when the consumer, the connection or the token ends. */
-  private static void sendHeartbeats(HttpCall call, OpenStream stream, EventStream events)
+  /**
+   * Returns or throws when the consumer, the connection or the token ends, or the node is cut off.
+   */
+  private void sendHeartbeats(HttpCall call, OpenStream stream, EventStream events)
       throws IOException, AccessDeniedException {
     CompletableFuture<Boolean> isEnded =
         stream.consumer().join().getTermination().thenApply(_ -> true);
+    AtomicInteger unansweredProbeCount = new AtomicInteger();
     while (!isEnded
         .copy()
         .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .join()) {
       call.getGrant().checkNotRevoked();
       checkSubscriptionIds(stream);
+      checkMajority(unansweredProbeCount);
       events.sendHeartbeat();
       events.sendId(stream.ids()::formatEventId);
     }
+  }
+
+  /** The consumer retries for ever, and only the HTTP client can move to another node. */
+  private void checkMajority(AtomicInteger unansweredProbeCount) {
+    if (unansweredProbeCount.incrementAndGet() > MAX_UNANSWERED_PROBE_COUNT) {
+      throw new HttpException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "the node reaches no majority, so it may miss notices; reconnect to another node");
+    }
+    var _ =
+        node.getEvidence(PROBE)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    unansweredProbeCount.set(0);
+                  } else if (Errors.toDetail(failure).getCode()
+                      == ErrorCode.ERROR_CODE_OVERLOADED) {
+                    // The probe was not run, so it does not count.
+                    unansweredProbeCount.updateAndGet(count -> Math.max(0, count - 1));
+                  }
+                });
   }
 
   /** A version that no stream has sent is refused, since it would drop undelivered notices. */
