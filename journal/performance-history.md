@@ -4,7 +4,10 @@
 
 ## Release 0.5.0 against 0.4.0
 
-This is what the bug fixes cost. Release 0.4.0 (`f044397`) and a late build of 0.5.0 (`f0352b7`) ran the first 67 s of `fulwood-small.json`
+This is what the bug fixes cost. [Performance](../docs/performance.md#cost-of-the-fixes-in-050) has the latest comparison, of `f044397` and `12327e2`.
+Its causes were not profiled.
+
+Earlier, release 0.4.0 (`f044397`) and a build of 0.5.0 (`f0352b7`) ran the first 67 s of `fulwood-small.json`
 alternately, on one machine with 32 vCPUs. Every run converged with no violation and no election. The host wait was 25 / 2 / 61 s for 0.4.0 and
 6 / 3 / 39 s for 0.5.0, so the third pair had a busy host. Times are in ms.
 
@@ -24,7 +27,7 @@ alternately, on one machine with 32 vCPUs. Every run converged with no violation
 | Peak resident memory, GB | 13.7 / 13.9 / 14.0 | 13.8 / 13.7 / 13.8 |
 
 Every median of 0.5.0 is inside the range of 0.4.0. In the two quiet pairs, the storm during churn took 2 to 4% longer, stale hits during churn
-24 to 39% longer, and the servers used 1 to 5% more CPU time. Peak rates and faults were not measured again.
+24 to 39% longer, and the servers used 1 to 5% more CPU time. Peak rates and faults were not measured in these runs.
 
 ## Release 0.4.0 against 0.3.0
 
