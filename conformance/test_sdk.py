@@ -131,44 +131,85 @@ def test_alternating_conditional_and_unconditional_writes_share_a_hold(sdk: Driv
     assert sdk.call("scan_evidence", name) == {name: "first", f"{name}/accepted": ""}
 
 
-@pytest.mark.parametrize("is_delayed_write_conditional", [True, False])
-def test_timed_out_write_does_not_apply_after_a_later_write_of_a_tested_key(
-    cluster: Cluster,
-    node: FakeNode,
-    stack: ExitStack,
-    pytestconfig: pytest.Config,
-    name: str,
-    is_delayed_write_conditional: bool,
-) -> None:
-    """A fake node records the SDK's two writes, and the cluster receives them in the opposite order."""
+@pytest.fixture
+def client(cluster: Cluster, stack: ExitStack) -> Client:
     environment = cluster.environment
     options = ClientOptions(
         cluster.endpoints[0],
         ca_file=environment["FACTD_CA_FILE"],
         token=Path(environment["FACTD_TOKEN_FILE"]).read_text(),
     )
-    client = stack.enter_context(Client(options))
+    return stack.enter_context(Client(options))
+
+
+@pytest.fixture
+def recorded_sdk(node: FakeNode, stack: ExitStack, pytestconfig: pytest.Config) -> Driver:
+    """Its writes go to `node`, which holds them."""
+    sdk = Driver(pytestconfig.getoption("sdk"), create_plaintext_environment(node.address), TIMEOUT_S)
+    stack.callback(sdk.stop)
+    sdk.call("get", "key")
+    node.holds_writes = True
+    return sdk
+
+
+def send_attempt(client: Client, attempt: WriteRequest) -> None:
+    Call(client._cluster, "Write", WriteResponse, time.monotonic() + TIMEOUT_S).send_request(attempt)
+
+
+@pytest.mark.parametrize("is_delayed_write_conditional", [True, False])
+def test_timed_out_write_does_not_apply_after_a_later_write_of_a_tested_key(
+    client: Client, node: FakeNode, recorded_sdk: Driver, name: str, is_delayed_write_conditional: bool
+) -> None:
+    """A fake node records the SDK's two writes, and the cluster receives them in the opposite order."""
     conditional = WriteRequest(changes=[create_put(f"{name}/owner", "")], conditions=[Condition(key=name, version=0)])
     if is_delayed_write_conditional:
         client.put(name, b"")
         delayed, later, expected_keys = conditional, WriteRequest(changes=[Change(delete_evidence=name)]), []
     else:
         delayed, later, expected_keys = WriteRequest(changes=[create_put(name, "")]), conditional, [f"{name}/owner"]
-    sdk = Driver(pytestconfig.getoption("sdk"), create_plaintext_environment(node.address), TIMEOUT_S)
-    stack.callback(sdk.stop)
-    sdk.call("get", "key")
-    node.holds_writes = True
-    sdk.call("set_timeout", 1)
+    recorded_sdk.call("set_timeout", 1)
     while not node.writes:
         with pytest.raises(DriverError):
-            sdk.call("write_in_order", [delayed.SerializeToString().hex()])
-    sdk.call("set_timeout", TIMEOUT_S)
+            recorded_sdk.call("write_in_order", [delayed.SerializeToString().hex()])
+    recorded_sdk.call("set_timeout", TIMEOUT_S)
     node.release_writes()
-    sdk.call("write_in_order", [later.SerializeToString().hex()])
+    recorded_sdk.call("write_in_order", [later.SerializeToString().hex()])
 
     for request in (later, delayed):
-        attempt = next(write for write in reversed(node.writes) if write.changes == request.changes)
-        Call(client._cluster, "Write", WriteResponse, time.monotonic() + TIMEOUT_S).send_request(attempt)
+        send_attempt(client, next(write for write in reversed(node.writes) if write.changes == request.changes))
+
+    assert [record.key for record in client.scan_evidence(name)] == expected_keys
+
+
+@pytest.mark.parametrize("is_delayed_write_conditional", [True, False])
+def test_write_that_times_out_behind_a_barrier_does_not_apply_after_its_successor(
+    client: Client, node: FakeNode, recorded_sdk: Driver, name: str, is_delayed_write_conditional: bool
+) -> None:
+    """The last write is sent before the first times out, and names only a barrier that does not fence the first."""
+    is_absent = Condition(key=name, version=0)
+    conditional = WriteRequest(changes=[create_put(f"{name}/owner", "")], conditions=[is_absent])
+    barrier = WriteRequest(conditions=[Condition(key=f"{name}/job", version=1)])
+    if is_delayed_write_conditional:
+        client.put(name, b"")
+        delayed, last, expected_keys = conditional, WriteRequest(changes=[Change(delete_evidence=name)]), []
+        barrier.MergeFrom(WriteRequest(changes=[create_put(f"{name}/job", "")], conditions=[is_absent]))
+    else:
+        delayed, last, expected_keys = WriteRequest(changes=[create_put(name, "")]), conditional, [f"{name}/owner"]
+        barrier.changes.append(create_put(name, "barrier"))
+    requests = [delayed, WriteRequest(changes=[Change(delete_evidence=f"{name}/job")]), barrier, last]
+    recorded_sdk.start_call("write_in_order", [request.SerializeToString().hex() for request in requests])
+    wait_until(lambda: len({write.id.sequence for write in node.writes}) == len(requests))
+    delayed, deletion, barrier, last = (
+        next(write for write in node.writes if write.changes == request.changes) for request in requests
+    )
+    node.release_writes()
+    recorded_sdk.read_result()
+
+    # After the timeout, the SDK sends only the barrier again.
+    barrier.previous_sequences.remove(delayed.id.sequence)
+    barrier.last_abandoned_sequence = max(barrier.last_abandoned_sequence, delayed.id.sequence)
+    for attempt in (deletion, barrier, last, delayed):
+        send_attempt(client, attempt)
 
     assert [record.key for record in client.scan_evidence(name)] == expected_keys
 

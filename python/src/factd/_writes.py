@@ -38,7 +38,6 @@ class Writer:
         self._lock = cluster.create_lock()
         self.locks = KeyLocks(self._lock)
         self.failure_count = 0
-        # Read it after list_previous_sequences, so that an attempt either names a failed write or covers it here.
         self.last_abandoned_sequence = 0
         self._cluster = cluster
         self._client_id = secrets.randbits(64) | 1
@@ -81,6 +80,12 @@ class Writer:
                 if index := bisect_left(sequences, request.id.sequence):
                     previous_sequences.add(sequences[index - 1])
         return sorted(previous_sequences)
+
+    def prepare_attempt(self, request: WriteRequest, locks: LockSet) -> None:
+        """Set the fields that order the next attempt of `request`."""
+        request.previous_sequences[:] = self.list_previous_sequences(request, locks)
+        # A write before the previous barrier may be abandoned later, without a new attempt of this one.
+        request.last_abandoned_sequence = request.id.sequence - 1 if locks.is_barrier else self.last_abandoned_sequence
 
     @contextmanager
     def lock_keys(self, namespace: str, names: Iterable[str], deadline: float) -> Iterator[None]:
@@ -204,8 +209,7 @@ class _WriteCall(Call[WriteResponse]):
 
     def _send_attempt(self, address: str, request: Message) -> WriteResponse:
         self._failure_count = self._writer.failure_count
-        self._request.previous_sequences[:] = self._writer.list_previous_sequences(self._request, self._locks)
-        self._request.last_abandoned_sequence = self._writer.last_abandoned_sequence
+        self._writer.prepare_attempt(self._request, self._locks)
         return super()._send_attempt(address, self._request)
 
     def _check_progress(self, address: str, watchdog: Watchdog) -> None:

@@ -270,8 +270,7 @@ class _Sender:
                 )
             elif value.unresolved_attempt_count == 0:
                 value.request.id.base_revision = self._writer.get_base_revision()
-            value.request.previous_sequences[:] = self._writer.list_previous_sequences(value.request, value.locks)
-            value.request.last_abandoned_sequence = self._writer.last_abandoned_sequence
+            self._writer.prepare_attempt(value.request, value.locks)
             value.unresolved_attempt_count += 1
             self._sent_values[value.request.id.sequence] = value
             self._last_sent_sequences[value.locks] = value.request.id.sequence

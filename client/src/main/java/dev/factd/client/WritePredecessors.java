@@ -154,9 +154,10 @@ final class WritePredecessors {
         addSequencesThroughBarrier(getQueue(key).writes.headSet(write, false), sequences);
       }
     }
+    // A write before the previous barrier may be abandoned later, without a new attempt of this one.
     return write.request.toBuilder()
         .addAllPreviousSequences(sequences)
-        .setLastAbandonedSequence(lastAbandonedSequence)
+        .setLastAbandonedSequence(write.isBarrier ? write.sequence - 1 : lastAbandonedSequence)
         .build();
   }
 
