@@ -7,7 +7,7 @@ from contextlib import closing
 from typing import cast
 
 import pytest
-from factd import Client, ClientOptions, PermanentError
+from factd import Client, ClientOptions, FactdError, PermanentError, RetryableError, UnknownOutcomeError
 from factd._cluster import Cluster
 from factd._receipts import Receipts
 from factd._streams import Stream
@@ -52,6 +52,12 @@ class ManualStream:
     def end_interval(self) -> None:
         with self.sender._lock:
             self.sender._send_values(cast(Stream, self))
+
+    def time_out_values(self) -> None:
+        with self.sender._lock:
+            for value in self.sender._latest_values.values():
+                value.deadline = 0
+            self.sender._expire_values(1)
 
     def answer_writes(self) -> None:
         responses = WriteResponses(
@@ -111,6 +117,34 @@ def test_value_that_a_conditional_write_names_does_not_wait(stream: ManualStream
 
     assert stream.list_indexes() == [0, 1, 2, 9]
     assert stream.writer.list_previous_sequences(conditional, locks) == [stream.writes[-1].id.sequence]
+
+
+@pytest.mark.parametrize(("is_answered", "expected_error"), [(False, UnknownOutcomeError), (True, RetryableError)])
+def test_unsent_value_has_an_unknown_outcome_if_the_value_that_it_replaced_may_apply(
+    stream: ManualStream, is_answered: bool, expected_error: type[FactdError]
+) -> None:
+    stream.publish_value("rate", 0)
+    if is_answered:
+        stream.answer_writes()
+    stream.sender.on_end(cast(Stream, stream))
+    stream.sender.add_value("rate", create_value(1))
+
+    stream.time_out_values()
+
+    with pytest.raises(expected_error):
+        stream.sender.flush()
+
+
+def test_flush_reports_an_unknown_outcome_instead_of_an_earlier_refusal(stream: ManualStream) -> None:
+    stream.sender.on_end(cast(Stream, stream))
+    stream.sender.add_value("fee", create_value(0))
+    stream.time_out_values()
+    stream.publish_value("rate", 1)
+
+    stream.time_out_values()
+
+    with pytest.raises(UnknownOutcomeError, match="rate"):
+        stream.sender.flush()
 
 
 def test_held_values_do_not_delay_the_next(node: FakeNode) -> None:

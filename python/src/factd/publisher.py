@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from collections import Counter
 from dataclasses import dataclass
 
 from factd._cluster import Cluster
@@ -11,7 +12,14 @@ from factd._locks import LockSet
 from factd._signals import check_is_not_held, run_close
 from factd._streams import Stream, StreamSet, start_thread
 from factd._writes import Writer, find_rejection
-from factd.errors import FactdError, PermanentError, RetryableError, create_error, create_unknown_outcome
+from factd.errors import (
+    FactdError,
+    PermanentError,
+    RetryableError,
+    UnknownOutcomeError,
+    create_error,
+    create_unknown_outcome,
+)
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.evidence_pb2 import Change, Put, WriteOutcome, WriteRequest, WriteRequests, WriteResponse, WriteResponses
 
@@ -64,7 +72,10 @@ class Publisher:
         self._sender.add_value(key, value)
 
     def flush(self) -> None:
-        """Wait for every value published so far, then raise the first failure since the last flush."""
+        """Wait for every value published so far, then raise the first failure since the last flush.
+
+        An unknown outcome takes precedence over other failures.
+        """
         check_is_not_held(*self._locks)
         self._sender.flush()
 
@@ -102,6 +113,8 @@ class _Sender:
         self._unanswered_bytes = 0
         # For the keys of _latest_values, the sequence that was sent last.
         self._last_sent_sequences: dict[LockSet, int] = {}
+        # For the keys of _latest_values, the attempts that may still apply, including those of replaced values.
+        self._unresolved_counts: Counter[LockSet] = Counter()
         self._stream: Stream | None = None
         self._next_send_time = 0.0
         self._last_refusal = "no node is reachable"
@@ -180,6 +193,8 @@ class _Sender:
             )
         else:
             error = find_rejection(response)
+        if value.locks in self._unresolved_counts and response.error.code != ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN:
+            self._unresolved_counts[value.locks] -= 1
         if error is None:
             self._finish_value(value, has_failed=False)
             return
@@ -199,10 +214,11 @@ class _Sender:
             self._next_send_time = time.monotonic() + _RETRY_DELAY_S
 
     def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
-        if self._first_failure is None:
-            is_waiting = self._unsent_values.get(value.locks) is value and self._has_unanswered_value(value.locks)
-            may_be_applied = is_waiting or value.unresolved_attempt_count > 0
-            self._first_failure = create_unknown_outcome(error) if may_be_applied else error
+        is_latest = self._latest_values.get(value.locks) is value
+        may_be_applied = (self._unresolved_counts[value.locks] if is_latest else value.unresolved_attempt_count) > 0
+        if may_be_applied and not isinstance(self._first_failure, UnknownOutcomeError):
+            self._first_failure = create_unknown_outcome(error)
+        self._first_failure = self._first_failure or error
         self._finish_value(value, has_failed=True)
 
     def _finish_value(self, value: _PendingValue, *, has_failed: bool) -> None:
@@ -210,6 +226,7 @@ class _Sender:
             del self._latest_values[value.locks], self._oldest_sequences[value.locks]
             self._unsent_values.pop(value.locks, None)
             self._last_sent_sequences.pop(value.locks, None)
+            self._unresolved_counts.pop(value.locks, None)
             self._writer.release_write(value.locks, has_failed=has_failed)
             if self._newest_locks.get(value.key) is value.locks:
                 del self._newest_locks[value.key]
@@ -272,6 +289,7 @@ class _Sender:
                 value.request.id.base_revision = self._writer.get_base_revision()
             self._writer.prepare_attempt(value.request, value.locks)
             value.unresolved_attempt_count += 1
+            self._unresolved_counts[value.locks] += 1
             self._sent_values[value.request.id.sequence] = value
             self._last_sent_sequences[value.locks] = value.request.id.sequence
             value.byte_count = value.request.ByteSize()

@@ -54,7 +54,7 @@ public final class Publisher {
     var unused =
         write.whenComplete(
             (response, error) -> {
-              failure.compareAndSet(null, error);
+              failure.accumulateAndGet(error, Publisher::selectFailure);
               valuesByWrite.remove(write);
               pending.completion().complete(null);
               WriteBuffer.propagateResult(write, pending.result());
@@ -62,7 +62,18 @@ public final class Publisher {
     return pending.result();
   }
 
-  /** Waits for every published value, then throws the first failure since the last flush. */
+  /** Any other failure would tell the caller that nothing has changed. */
+  private static @Nullable Throwable selectFailure(
+      @Nullable Throwable first, @Nullable Throwable next) {
+    boolean isFirstUnknownOutcome =
+        next instanceof UnknownOutcomeException && !(first instanceof UnknownOutcomeException);
+    return first == null || isFirstUnknownOutcome ? next : first;
+  }
+
+  /**
+   * Waits for every published value, then throws the first failure since the last flush. An unknown
+   * outcome takes precedence over other failures.
+   */
   public void flush() {
     CompletableFuture<?>[] completions =
         List.copyOf(valuesByWrite.values()).stream()

@@ -154,7 +154,8 @@ final class WritePredecessors {
         addSequencesThroughBarrier(getQueue(key).writes.headSet(write, false), sequences);
       }
     }
-    // A write before the previous barrier may be abandoned later, without a new attempt of this one.
+    // A write before the previous barrier may be abandoned later, without a new attempt of this
+    // one.
     return write.request.toBuilder()
         .addAllPreviousSequences(sequences)
         .setLastAbandonedSequence(write.isBarrier ? write.sequence - 1 : lastAbandonedSequence)

@@ -280,6 +280,19 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void publisherFlushReportsAnUnknownOutcomeInsteadOfAnEarlierRefusal() throws Exception {
+    FactdClient client = connectPinnedClient();
+    Publisher publisher = client.createPublisher();
+    assertThat(publisher.publish("k".repeat(2000), VALUE)).isCompletedExceptionally();
+    var unused = publisher.publish("rate", VALUE);
+    cluster.writes.takeExchange();
+
+    client.close();
+
+    assertThatThrownBy(publisher::flush).isInstanceOf(UnknownOutcomeException.class);
+  }
+
+  @Test
   void publishedValuesAndOtherWritesOfAKeyKeepTheOrderOfTheCalls() {
     Map<Long, Integer> valuesBySequence = new ConcurrentSkipListMap<>();
     cluster.writes.setHandler(
