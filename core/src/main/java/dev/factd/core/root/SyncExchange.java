@@ -1,5 +1,8 @@
 package dev.factd.core.root;
 
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Sync;
@@ -43,8 +46,8 @@ final class SyncExchange implements Barrier.Host {
     this.feed = feed;
     this.sender = sender;
     this.shardVotingTerms = shardVotingTerms;
-    this.barrier =
-        new Barrier(nodeId, incarnation, loop, root.getTable(), new VoterReplies(feed), this);
+    VoterReplies replies = new VoterReplies(feed, root.getTable());
+    this.barrier = new Barrier(nodeId, incarnation, loop, root.getTable(), replies, this);
   }
 
   void receiveSync(int senderId, Sync sync) {
@@ -75,13 +78,25 @@ final class SyncExchange implements Barrier.Host {
             .setIsReply(true)
             .setIncarnation(request.getIncarnation())
             .setRound(request.getRound())
-            .setIsCaughtUp(root.isCaughtUp());
+            .setIsCaughtUp(root.isCaughtUp() && !isEpochPending());
     for (int groupId : request.getGroupIdsList()) {
       reply
           .addGroupIds(groupId)
           .addTerms(shardVotingTerms.applyAsLong(LeaderDirectory.getShard(groupId)));
     }
     return reply;
+  }
+
+  /**
+   * Returns whether the replica's term requires a recovery epoch that the feed lacks. A leader
+   * applies its epoch as soon as a majority has that term, so no barrier may count this voter.
+   */
+  private boolean isEpochPending() {
+    ConsensusGroup group = root.getGroup();
+    long appliedIndex = group.getAppliedIndex();
+    return RecoveryEpoch.isDue(new LogPosition(group.getVotingTerm(), appliedIndex))
+        // The applied index includes a snapshot that is still in the node loop's queue.
+        || RecoveryEpoch.isBetween(feed.getReceivedRevision(), appliedIndex);
   }
 
   @Override

@@ -15,13 +15,15 @@ final class VoterReplies {
   record Target(long round, long revision) {}
 
   private final EvidenceFeed feed;
+  private final EvidenceTable table;
   private final MajorityTracker repliedRounds = new MajorityTracker();
   private final Int2LongOpenHashMap repliedRevisions = new Int2LongOpenHashMap();
 
   private Target relayedTarget = new Target(0, 0);
 
-  VoterReplies(EvidenceFeed feed) {
+  VoterReplies(EvidenceFeed feed, EvidenceTable table) {
     this.feed = feed;
+    this.table = table;
   }
 
   void addRequests(
@@ -34,6 +36,12 @@ final class VoterReplies {
   }
 
   void recordReply(int senderId, Sync reply) {
+    // An epoch enters the table before it is stable. While the voters change, a majority of them
+    // may not even have its term.
+    if (reply.getReceivedRevision() < table.getRecoveryEpoch()) {
+      repliedRounds.recordRefusal(senderId);
+      return;
+    }
     if (reply.getIsRelayed() && reply.getRound() > relayedTarget.round) {
       relayedTarget = new Target(reply.getRound(), reply.getStableRevision());
     }

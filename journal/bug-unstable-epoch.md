@@ -1,0 +1,27 @@
+# A node served the root group's epoch before a majority had it
+
+**Found by** the simulation, with seed 90,010,514 on commit bc1372c7.
+
+**Symptom.** After `--trust-disk`, a node answered VALID with a version below that of a delivered notice.
+
+**Cause.** An ordinary revision enters the evidence table only when a majority of the root voters has received it. An epoch enters its leader's table at once,
+with all committed entries before it, and reaches the others later as a snapshot. That node's barriers passed, so its shards committed at the epoch's revision.
+The other voters had never stopped, or had caught up after a first epoch. They formed a majority at the old revision, where the old commit was still current.
+In the same way, the leader could acknowledge a write that the others' barriers missed.
+
+**A wrong guess.** I suspected that a second epoch started below the first one. It started above it. The first epoch only let the voters answer barriers,
+which one flagged non-voter beside a running cluster does too.
+
+**Fix.** An epoch starts only after a majority has stored an entry of its term. A voter with such a term now counts toward no barrier until it has the epoch,
+so no barrier can miss one. While a voter is being replaced, the log's majority may not intersect the layout's. So a node that has an epoch also counts only the replies that have it.
+
+**Rejected.** The second rule alone leaves the acknowledged write, and a follower that has freed its values to load the snapshot.
+An epoch that waits in the feed like an entry would need a new snapshot format.
+
+**What remains.** The leader can still acknowledge a write too early if an epoch starts during the replacement of a voter, and a majority of the new voters
+is running but has received neither that write nor the new term.
+
+**Cost.** Running nodes refuse lookups from the moment that a majority has the flag's term until a majority has loaded the epoch's snapshot.
+Every fact is STALE right after that in any case.
+
+**Tests.** `UnstableEpochTest` forces both wrong answers. `VoterRepliesTest` covers the second rule.
