@@ -7,6 +7,7 @@ import java.util.List;
  * have the position {@link LogPosition#EMPTY}.
  *
  * @param targetVoters the voters of a change that may have committed since, or empty
+ * @param abandonedVoters the other nodes that an earlier target of that change may have made voters
  * @param replicaCount the number of voters that the group is meant to have
  * @param awaitsLearners whether voters that have all restarted also wait for demoted voters and
  *     other learners
@@ -16,12 +17,13 @@ public record CommittedMembers(
     Members members,
     LogPosition position,
     List<Integer> targetVoters,
+    List<Integer> abandonedVoters,
     int replicaCount,
     boolean awaitsLearners,
     List<Integer> removedNodes) {
   public CommittedMembers(
       Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
-    this(members, position, targetVoters, replicaCount, false, List.of());
+    this(members, position, targetVoters, List.of(), replicaCount, false, List.of());
   }
 
   /** Replica counts are odd, so an even number of voters includes one that is being replaced. */

@@ -82,6 +82,7 @@ final class RejoinDriver implements Rejoin.Host {
             known.members(),
             LogPosition.max(known.position(), new LogPosition(1, 1)),
             known.targetVoters(),
+            known.abandonedVoters(),
             known.replicaCount(),
             known.awaitsLearners(),
             known.removedNodes())

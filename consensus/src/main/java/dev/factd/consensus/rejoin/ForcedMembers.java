@@ -21,6 +21,7 @@ final class ForcedMembers {
     Set<Integer> participants = new TreeSet<>(knownMembers.members().voters());
     participants.addAll(knownMembers.members().learners());
     participants.addAll(knownMembers.targetVoters());
+    participants.addAll(knownMembers.abandonedVoters());
     participants.retainAll(survivors);
     return participants;
   }

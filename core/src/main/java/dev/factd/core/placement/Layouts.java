@@ -48,7 +48,10 @@ public final class Layouts {
         new Members(placement.getReplicasList(), List.of()),
         new LogPosition(position.getTerm(), position.getIndex()),
         placement.getTargetList(),
-        replicaCount);
+        placement.getAbandonedList(),
+        replicaCount,
+        false,
+        List.of());
   }
 
   /** Returns whether a root log has committed {@code layout}, which no node then merely assumes. */

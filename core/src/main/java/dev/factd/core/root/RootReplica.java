@@ -128,6 +128,7 @@ public final class RootReplica implements StateMachine {
             new Members(members.voters(), List.copyOf(learners)),
             hadLog ? new LogPosition(1, 1) : LogPosition.EMPTY,
             List.of(),
+            List.of(),
             layout.getReplicaCount(),
             // No shard serves without a barrier, so only this group must rule out a recovery.
             true,

@@ -198,6 +198,30 @@ class RecoveryEpochTest {
         .getOutcome();
   }
 
+  /** The recovered layout abandons the move, whose destination already is the only voter. */
+  @SeededTest
+  void forcedShardContinuesFromTheDestinationOfAnAbandonedMove(long seed) {
+    TestCluster context = TestCluster.startWithSpareNode(seed, 1);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    Disk oldDisk = consensus.copyDisk(0);
+    context.defineQuote();
+    ChangeMembershipRequest replacement =
+        ChangeMembershipRequest.newBuilder()
+            .setRemove(0)
+            .setAdd(ClusterSettings.createNodeInfo(1))
+            .build();
+    context.transport.retryCall(api -> api.changeMembership(replacement), _ -> {});
+    context.waitUntil(() -> consensus.getCommittedMembers(SHARD_GROUP).voters().equals(List.of(1)));
+    List.of(0, 1).forEach(context.cluster::crashNode);
+    consensus.replaceDisk(0, consensus.copyDisk(0).replaceLog(SHARD_GROUP, oldDisk));
+
+    List.of(0, 1).forEach(nodeId -> context.cluster.startWithRecoveryFlag(nodeId, Set.of(0, 1)));
+    context.waitUntilReady(0);
+
+    assertThat(context.waitFor(context.startLookup(0, "quote", 1_000)).getStatus())
+        .isEqualTo(FactStatus.FACT_STATUS_STALE);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10_000})
   void trustedShardLogsFromBeforeAMoveElectALeader(int startIntervalMillis) {
