@@ -1,6 +1,6 @@
 # `--force-members` ignored the destination of a move, and a shard had two leaders
 
-**Found by** the simulation, with seed 91,001,322 on commit 82a267b9.
+**Found by** the simulation, with the seeds 91,001,322 and 91,027,784 on commit 82a267b9.
 
 **Symptom.** A shard with one replica had two leaders after `--force-members` with both nodes. Each committed and sent notices, and one answered VALID with a version below that of the other's notice.
 
