@@ -50,10 +50,10 @@ final class DependencyMatcher {
     RunReads reads = repairs.getRunReads(record);
     if (reads.requiredInputs().longStream().anyMatch(isKeyHash)
         || reads.getLoggedKeyHashes(record).stream().anyMatch(isKeyHash::test)
-        || reads.inheritedKeyHashes().stream().anyMatch(isKeyHash::test)) {
+        || reads.streamInheritedKeyHashes().anyMatch(isKeyHash::test)) {
       return Dependence.DEPENDENT;
     }
-    return (reads.isTruncated() ? Dependence.UNKNOWN : reads.unlistedDependence())
+    return reads.computeUnlistedDependence()
         .or(runMatcher.matchClosure(reads.settledClosure()))
         .or(runMatcher.matchClosure(reads.laterClosure()));
   }

@@ -1,5 +1,7 @@
 package dev.factd.core.inspect;
 
+import java.util.stream.Stream;
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -12,9 +14,9 @@ import java.util.List;
  *
  * @param settledClosure what the last settled run read
  * @param requiredInputs the input facts that this run asked for and did not get
- * @param inheritedKeyHashes the keys that the first such input depends on
- * @param isTruncated whether {@code inheritedKeyHashes} lacks some of those keys, or the run asked
- *     for further inputs with that one, whose keys {@code settledClosure} lacks
+ * @param blockerKeys the keys that the first such input depends on
+ * @param blockedBatchKeys those of all such inputs, if the run asked for several at once
+ * @param isTruncated whether the run had further inputs, whose keys are missing here
  * @param laterClosure what later runs read or asked for
  * @param unlistedDependence the dependence on any key that is missing here: UNLOGGED or UNKNOWN
  *     after runs under an earlier leader, and UNKNOWN beyond the size limit of {@code laterClosure}
@@ -22,7 +24,8 @@ import java.util.List;
 public record RunReads(
     Closure settledClosure,
     LongSet requiredInputs,
-    List<Long> inheritedKeyHashes,
+    ReadKeys blockerKeys,
+    ReadKeys blockedBatchKeys,
     boolean isTruncated,
     Closure laterClosure,
     Dependence unlistedDependence) {
@@ -32,7 +35,7 @@ public record RunReads(
 
   private static RunReads createEmpty(Dependence unlistedDependence) {
     return new RunReads(
-        Closure.EMPTY, LongSets.EMPTY_SET, List.of(), false, Closure.EMPTY, unlistedDependence);
+        Closure.EMPTY, LongSets.EMPTY_SET, ReadKeys.getDefaultInstance(), ReadKeys.getDefaultInstance(), false, Closure.EMPTY, unlistedDependence);
   }
 
   /**
@@ -45,11 +48,32 @@ public record RunReads(
         : List.of();
   }
 
+  public Stream<Long> streamInheritedKeyHashes() {
+    return Stream.concat(
+        blockerKeys.getHashesList().stream(), blockedBatchKeys.getHashesList().stream());
+  }
+
+  /** Like {@link #unlistedDependence}, but includes any truncation, and the inputs' runs. */
+  public Dependence computeUnlistedDependence() {
+    return isTruncated
+            || blockerKeys.hasTruncationDistance()
+            || blockedBatchKeys.hasTruncationDistance()
+        ? Dependence.UNKNOWN
+        : computeRunCoverage();
+  }
+
+  /** Like {@link #unlistedDependence}, but includes the inputs' unlogged runs. */
+  public Dependence computeRunCoverage() {
+    return unlistedDependence.or(
+        blockerKeys.hasUnloggedDistance() || blockedBatchKeys.hasUnloggedDistance() ? Dependence.UNLOGGED : Dependence.INDEPENDENT);
+  }
+
   public RunReads withLaterClosure(Closure closure, boolean areReadsLost) {
     return new RunReads(
         settledClosure,
         requiredInputs,
-        inheritedKeyHashes,
+        blockerKeys,
+        blockedBatchKeys,
         isTruncated,
         closure,
         areReadsLost ? Dependence.UNKNOWN : unlistedDependence);

@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.worker.Offer;
@@ -18,10 +19,13 @@ final class Attempt {
   boolean isBatchRead;
 
   /**
-   * The keys of {@link #closure} and of all inputs of that read, without their versions, or null
-   * while they are unknown. BlockedBatches writes it.
+   * The keys of {@link #closure}, the inputs of that read and the keys of the VALID ones, without
+   * their versions, or null while they are unknown. BlockedBatches writes it.
    */
   @Nullable Closure batchKeys;
+
+  /** The keys of the other inputs of that read. Empty while {@link #batchKeys} is null. */
+  ReadKeys blockedBatchKeys = ReadKeys.getDefaultInstance();
 
   /** The inputs were left out of {@link #closure} for lack of memory. */
   boolean areInputsOmitted;

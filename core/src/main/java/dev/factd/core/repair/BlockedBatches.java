@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
@@ -199,29 +200,32 @@ final class BlockedBatches {
             .filter(
                 input -> input.isBlocked() && watch.inputHashes.contains(input.getRef().getHash()))
             .toList();
-    if (blocked.size() + watch.validHashes.size() == watch.inputHashes.size()) {
-      attempt.batchKeys = collectKeys(attempt, watch, blocked);
+    if (blocked.size() + watch.validHashes.size() == watch.inputHashes.size()
+        && !collectKeys(attempt, watch, blocked)) {
+      attempt.batchKeys = null;
+      attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
     }
   }
 
-  /** Returns null if an input has not named all its keys, or they exceed a limit. */
-  private @Nullable Closure collectKeys(
-      Attempt attempt, Watch watch, List<RequestedInput> blocked) {
-    LongSet keyHashes = new LongOpenHashSet(watch.inputHashes);
+  /** Stores the keys in {@code attempt}. Returns false if they exceed a limit. */
+  private boolean collectKeys(Attempt attempt, Watch watch, List<RequestedInput> blocked) {
+    ReadKeysBuilder blockedKeys = new ReadKeysBuilder();
     for (RequestedInput input : blocked) {
-      if (input.areReadKeysTruncated()
-          || input.hasUnloggedRuns()
-          || keyHashes.size() > RunHistory.MAX_LOGGED_KEY_COUNT) {
-        return null;
+      if (blockedKeys.getKeyCount() > RunHistory.MAX_LOGGED_KEY_COUNT) {
+        return false;
       }
-      keyHashes.addAll(input.getReadKeyHashes());
-      budget -= input.getReadKeyHashes().size();
+      blockedKeys.addKeys(input.getReadKeys(), 0);
+      budget -= input.getReadKeys().getHashesCount();
     }
-    keyHashes.forEach(hash -> builder.addEntry(hash, 0));
+    int previousCount =
+        (attempt.batchKeys == null ? 0 : attempt.batchKeys.getEntryCount())
+            + attempt.blockedBatchKeys.getHashesCount();
+    watch.inputHashes.forEach(hash -> builder.addEntry(hash, 0));
     builder.addClosure(attempt.closure);
     builder.addClosure(watch.closure);
-    Closure keys = builder.takeClosure();
-    int previousCount = attempt.batchKeys == null ? 0 : attempt.batchKeys.getEntryCount();
-    return runAdmission.admitKeys(keys.getEntryCount() - previousCount) ? keys : null;
+    attempt.batchKeys = builder.takeClosure();
+    attempt.blockedBatchKeys = blockedKeys.buildForBatch();
+    return runAdmission.admitKeys(
+        attempt.batchKeys.getEntryCount() + blockedKeys.getKeyCount() - previousCount);
   }
 }

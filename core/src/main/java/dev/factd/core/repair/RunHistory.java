@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.wire.ReadKeys;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import dev.factd.core.fact.Closure;
@@ -32,7 +33,7 @@ import java.util.Objects;
 final class RunHistory {
   static final int MAX_LOGGED_KEY_COUNT = 1 << 16;
 
-  private static final int MAX_INHERITED_KEY_COUNT = 256;
+  private static final int MAX_INHERITED_KEY_COUNT = ReadKeysBuilder.MAX_KEY_COUNT;
   private static final int MAX_LATER_CLOSURE_SIZE = 2 * Limits.MAX_DIRECT_INPUT_COUNT;
   // Under churn, each superseded run adds new versions of the same segments.
   private static final int MAX_LATER_SEGMENT_COUNT = 16;
@@ -42,7 +43,7 @@ final class RunHistory {
   private final Long2ObjectOpenHashMap<RunReads> readsByHash = new Long2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap segmentCounts = new Long2IntOpenHashMap();
   // All readers of one failed input share its list.
-  private final Interner<List<Long>> keyLists = Interners.newWeakInterner();
+  private final Interner<ReadKeys> keyLists = Interners.newWeakInterner();
   private final ClosureBuilder builder = new ClosureBuilder();
   // 0 until the first eviction. A term's number would not be unique after a split or a recovery.
   private long leaderId;
@@ -156,9 +157,8 @@ final class RunHistory {
     recordSettledRun(
         task,
         attempt,
-        hasInput ? previous.inheritedKeyHashes() : List.of(),
-        hasInput && previous.isTruncated(),
-        Dependence.INDEPENDENT);
+        hasInput ? previous.blockerKeys() : ReadKeys.getDefaultInstance(),
+        hasInput && previous.isTruncated());
     if (!hasInput || attempt.cycleFailure != null) {
       logSettledRun(task, true);
     }
@@ -167,12 +167,7 @@ final class RunHistory {
   /** Returns whether the keys that the fact passes on to its own readers may have changed. */
   boolean recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
     RunReads previous = readsByHash.get(task.hash);
-    recordSettledRun(
-        task,
-        attempt,
-        blocker.getReadKeyHashes(),
-        blocker.areReadKeysTruncated(),
-        blocker.hasUnloggedRuns() ? Dependence.UNLOGGED : Dependence.INDEPENDENT);
+    recordSettledRun(task, attempt, blocker.getReadKeys(), false);
     logSettledRun(task, blocker.getStatus() != InputStatus.INPUT_STATUS_BLOCKED);
     return !previous.equals(readsByHash.get(task.hash));
   }
@@ -180,20 +175,19 @@ final class RunHistory {
   private void recordSettledRun(
       Task task,
       Attempt attempt,
-      List<Long> inheritedKeyHashes,
-      boolean isTruncated,
-      Dependence unlistedDependence) {
+      ReadKeys blockerKeys, boolean isTruncated) {
     putReads(
         task.hash,
         new RunReads(
             Objects.requireNonNullElse(attempt.batchKeys, attempt.closure),
             attempt.requiredInputs,
-            keyLists.intern(inheritedKeyHashes),
+            keyLists.intern(blockerKeys),
+ attempt.blockedBatchKeys,
             isTruncated
                 || (attempt.isBatchRead && attempt.batchKeys == null)
                 || attempt.areInputsOmitted,
             Closure.EMPTY,
-            unlistedDependence));
+            Dependence.INDEPENDENT));
   }
 
   /**
@@ -218,7 +212,7 @@ final class RunHistory {
             || reads.unlistedDependence() == Dependence.UNKNOWN;
     if (record != null && !record.hasValue() && (hasRun || record.hasStaleMark())) {
       leaderId = leaderId != 0 ? leaderId : term.random().nextLong() | 1;
-      logKeys(task, record, reads.unlistedDependence() == Dependence.INDEPENDENT ? leaderId : 0);
+      logKeys(task, record, reads.computeRunCoverage() == Dependence.INDEPENDENT ? leaderId : 0);
     }
   }
 
@@ -232,11 +226,12 @@ final class RunHistory {
         reads.settledClosure().getEntryCount()
             + reads.laterClosure().getEntryCount()
             + reads.requiredInputs().size()
+            + reads.blockedBatchKeys().getHashesCount()
             + reads.getLoggedKeyHashes(record).size();
     int maxCount = Math.min(MAX_LOGGED_KEY_COUNT, listedCount + MAX_INHERITED_KEY_COUNT);
     LongSet keyHashes = new LongOpenHashSet();
-    if (!reads.isTruncated()
-        && reads.unlistedDependence() != Dependence.UNKNOWN
+    reads.streamInheritedKeyHashes().mapToLong(Long::longValue).forEach(keyHashes::add);
+    if (reads.computeUnlistedDependence() != Dependence.UNKNOWN
         && addSettledRun(record, reads, maxCount, keyHashes)
         && addClosure(reads.laterClosure(), maxCount, keyHashes)
         && keyHashes.size() <= maxCount
@@ -275,25 +270,20 @@ final class RunHistory {
           !record.isCommitted()
               || addClosure(builder.expandClosure(record), MAX_INHERITED_KEY_COUNT, keyHashes);
     }
-    // In a cycle, the lists reach a fixed point only because their order is canonical.
-    keyHashes
-        .longStream()
-        .sorted()
-        .limit(MAX_INHERITED_KEY_COUNT)
-        .forEach(update::addReadKeyHashes);
-    update.setHasUnloggedRuns(reads.unlistedDependence() == Dependence.UNLOGGED);
-    update.setAreReadKeysTruncated(
-        reads.isTruncated()
-            || reads.unlistedDependence() == Dependence.UNKNOWN
-            || !hasAllSegments
-            || keyHashes.size() > MAX_INHERITED_KEY_COUNT);
+    ReadKeysBuilder keys = new ReadKeysBuilder();
+    keys.addOwnKeys(
+        keyHashes,
+        reads.isTruncated() || reads.unlistedDependence() == Dependence.UNKNOWN || !hasAllSegments,
+        reads.unlistedDependence() == Dependence.UNLOGGED);
+    keys.addKeys(reads.blockerKeys(), 1);
+    keys.addKeys(reads.blockedBatchKeys(), 1);
+    update.setReadKeys(keys.buildForReaders());
   }
 
-  /** See {@link #addClosure}. */
+  /** Omits the inherited keys. See {@link #addClosure}. */
   private boolean addSettledRun(
       FactRecord record, RunReads reads, int maxCount, LongSet keyHashes) {
     keyHashes.addAll(reads.getLoggedKeyHashes(record));
-    keyHashes.addAll(reads.inheritedKeyHashes());
     keyHashes.addAll(reads.requiredInputs());
     return addClosure(reads.settledClosure(), maxCount, keyHashes);
   }

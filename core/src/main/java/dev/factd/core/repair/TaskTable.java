@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.wire.ReadKeys;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Multimaps;
@@ -371,6 +372,7 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.undefinedFactHash = 0;
     attempt.isBatchRead = false;
     attempt.batchKeys = null;
+    attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
     attempt.areInputsOmitted = false;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);

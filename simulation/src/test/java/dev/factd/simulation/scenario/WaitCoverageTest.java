@@ -498,6 +498,26 @@ class WaitCoverageTest {
     }
   }
 
+  @Test
+  void batchReaderOfAnInputThatHasNotRunSinceAnElectionIsNoDependentOfOtherKeys() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("source", 1);
+      failBasket(
+          context, new Program("source", List.of(new Program.FailIf(RATE, INVALID_VALUE)), 10, 1));
+      context.functionVersions.remove("source");
+      deployWorkerVersion(context, UNUSED_VERSION);
+      context.electLeader(TestCluster.SHARD_GROUP, 1);
+      context.runFor(2_000);
+
+      new ManualWorker(context, 1).readAllFactsAtOnce();
+      context.defineFact("order", Key.ofFact("price"), Key.ofFact("undefined"));
+      context.runFor(2_000);
+
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "other")).isEmpty();
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).contains("order");
+    }
+  }
+
   private static void replaceLeaderWithoutWorker(TestCluster context) {
     deployWorkerVersion(context, UNUSED_VERSION);
     context.cluster.crashNode(SHARD_LEADER);

@@ -251,15 +251,7 @@ public final class InputPublisher {
 
   /** Sends {@code update} unless the reader knows it. Returns false: the subscription goes on. */
   private static boolean sendStatus(Subscription subscription, InputUpdate.Builder update) {
-    int readsHashCode =
-        update.getReadKeyHashesCount() == 0
-                && !update.getAreReadKeysTruncated()
-                && !update.getHasUnloggedRuns()
-            ? 0
-            : Objects.hash(
-                update.getReadKeyHashesList(),
-                update.getAreReadKeysTruncated(),
-                update.getHasUnloggedRuns());
+    int readsHashCode = update.hasReadKeys() ? update.getReadKeys().hashCode() : 0;
     if (update.getStatus() != subscription.sentStatus
         || update.getUndefinedFactHash() != subscription.sentUndefinedHash
         || !update.getFailureMessage().equals(subscription.sentFailure)
@@ -274,7 +266,7 @@ public final class InputPublisher {
       int byteCount =
           update.getKey().size()
               + subscription.sentFailure.length()
-              + Long.BYTES * update.getReadKeyHashesCount();
+              + update.getReadKeys().getSerializedSize();
       subscription.reader.channel.getBuilder(byteCount).addUpdates(update);
     }
     return false;

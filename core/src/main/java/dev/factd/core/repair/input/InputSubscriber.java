@@ -172,9 +172,7 @@ public final class InputSubscriber {
                 ? update.getFailureMessage()
                 : null);
     input.indirectUndefinedHash = update.getUndefinedFactHash();
-    input.readKeyHashes = update.getReadKeyHashesList();
-    input.areReadKeysTruncated = update.getAreReadKeysTruncated();
-    input.hasUnloggedRuns = update.getHasUnloggedRuns();
+    input.readKeys = update.getReadKeys();
     input.causeRevision =
         update.hasCauseRevision() ? update.getCauseRevision() : RequestedInput.UNREPORTED_REVISION;
     if (input.isDelivered()) {

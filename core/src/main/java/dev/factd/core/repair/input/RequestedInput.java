@@ -1,5 +1,6 @@
 package dev.factd.core.repair.input;
 
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.SegmentCursor;
@@ -24,9 +25,7 @@ public final class RequestedInput {
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   @Nullable String failure;
   long indirectUndefinedHash;
-  List<Long> readKeyHashes = List.of();
-  boolean areReadKeysTruncated;
-  boolean hasUnloggedRuns;
+  ReadKeys readKeys = ReadKeys.getDefaultInstance();
   long causeRevision;
   long minCauseRevision;
 
@@ -66,16 +65,8 @@ public final class RequestedInput {
   }
 
   /** Returns keys that a FAILED or blocked input depends on. */
-  public List<Long> getReadKeyHashes() {
-    return readKeyHashes;
-  }
-
-  public boolean areReadKeysTruncated() {
-    return areReadKeysTruncated;
-  }
-
-  public boolean hasUnloggedRuns() {
-    return hasUnloggedRuns;
+  public ReadKeys getReadKeys() {
+    return readKeys;
   }
 
   /** Returns a revision at which the input failed or needed its undefined fact, or 0. */

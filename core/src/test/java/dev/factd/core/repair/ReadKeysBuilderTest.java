@@ -1,0 +1,59 @@
+package dev.factd.core.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.wire.ReadKeys;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadKeysBuilderTest {
+  private static final long FIRST_KEY_HASH = -1;
+
+  /** Passes {@code keys} through a chain of facts, each of which reads only its predecessor. */
+  private static ReadKeys passThroughChain(ReadKeys keys, int factCount) {
+    for (long index = 1; index <= factCount; index++) {
+      ReadKeysBuilder builder = new ReadKeysBuilder();
+      builder.addOwnKeys(LongSet.of(HashCommon.mix(index)), false, false);
+      builder.addKeys(keys, 1);
+      keys = builder.buildForReaders();
+    }
+    return keys;
+  }
+
+  private static ReadKeys createKeysWithFlags() {
+    ReadKeysBuilder builder = new ReadKeysBuilder();
+    builder.addOwnKeys(LongSet.of(FIRST_KEY_HASH), true, true);
+    return builder.buildForReaders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 254, 255, 256, 257, 1_000})
+  void nothingExpiresInAChain(int factCount) {
+    ReadKeys keys = passThroughChain(createKeysWithFlags(), factCount);
+
+    assertThat(keys.getHashesCount())
+        .isEqualTo(Math.min(factCount + 1, ReadKeysBuilder.MAX_KEY_COUNT));
+    assertThat(keys.hasTruncationDistance()).isTrue();
+    assertThat(keys.hasUnloggedDistance()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 128, 255, 256, 257, 300})
+  void cycleReachesAFixedPoint(int factCount) {
+    ReadKeys keys = createKeysWithFlags();
+    for (int lapIndex = 0; lapIndex < 4; lapIndex++) {
+      keys = passThroughChain(keys, factCount);
+    }
+
+    assertThat(passThroughChain(keys, factCount)).isEqualTo(keys);
+    if (factCount < ReadKeysBuilder.MAX_KEY_COUNT) {
+      assertThat(keys.getHashesList()).hasSize(factCount).doesNotContain(FIRST_KEY_HASH);
+      assertThat(keys.hasTruncationDistance()).isFalse();
+      assertThat(keys.hasUnloggedDistance()).isFalse();
+    } else if (factCount > ReadKeysBuilder.MAX_KEY_COUNT) {
+      assertThat(keys.hasTruncationDistance()).isTrue();
+    }
+  }
+}
