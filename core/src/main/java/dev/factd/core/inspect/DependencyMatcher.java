@@ -53,7 +53,8 @@ final class DependencyMatcher {
         || reads.streamInheritedKeyHashes().anyMatch(isKeyHash::test)) {
       return Dependence.DEPENDENT;
     }
-    return reads.computeUnlistedDependence()
+    return reads
+        .computeUnlistedDependence()
         .or(runMatcher.matchClosure(reads.settledClosure()))
         .or(runMatcher.matchClosure(reads.laterClosure()));
   }

@@ -1,12 +1,12 @@
 package dev.factd.core.inspect;
 
-import java.util.stream.Stream;
-import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the unsuccessful runs of a fact without a value have read. A run is <em>settled</em> if it
@@ -35,7 +35,13 @@ public record RunReads(
 
   private static RunReads createEmpty(Dependence unlistedDependence) {
     return new RunReads(
-        Closure.EMPTY, LongSets.EMPTY_SET, ReadKeys.getDefaultInstance(), ReadKeys.getDefaultInstance(), false, Closure.EMPTY, unlistedDependence);
+        Closure.EMPTY,
+        LongSets.EMPTY_SET,
+        ReadKeys.getDefaultInstance(),
+        ReadKeys.getDefaultInstance(),
+        false,
+        Closure.EMPTY,
+        unlistedDependence);
   }
 
   /**
@@ -65,7 +71,9 @@ public record RunReads(
   /** Like {@link #unlistedDependence}, but includes the inputs' unlogged runs. */
   public Dependence computeRunCoverage() {
     return unlistedDependence.or(
-        blockerKeys.hasUnloggedDistance() || blockedBatchKeys.hasUnloggedDistance() ? Dependence.UNLOGGED : Dependence.INDEPENDENT);
+        blockerKeys.hasUnloggedDistance() || blockedBatchKeys.hasUnloggedDistance()
+            ? Dependence.UNLOGGED
+            : Dependence.INDEPENDENT);
   }
 
   public RunReads withLaterClosure(Closure closure, boolean areReadsLost) {

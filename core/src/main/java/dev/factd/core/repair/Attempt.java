@@ -1,9 +1,9 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.worker.Offer;
+import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import org.jspecify.annotations.Nullable;

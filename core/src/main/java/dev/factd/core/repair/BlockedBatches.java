@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
@@ -13,13 +12,13 @@ import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Watches all inputs of a task whose run asked for several at once, and is blocked by one of them.

@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.wire.ReadKeys;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import dev.factd.core.fact.Closure;
@@ -17,13 +16,13 @@ import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -173,16 +172,14 @@ final class RunHistory {
   }
 
   private void recordSettledRun(
-      Task task,
-      Attempt attempt,
-      ReadKeys blockerKeys, boolean isTruncated) {
+      Task task, Attempt attempt, ReadKeys blockerKeys, boolean isTruncated) {
     putReads(
         task.hash,
         new RunReads(
             Objects.requireNonNullElse(attempt.batchKeys, attempt.closure),
             attempt.requiredInputs,
             keyLists.intern(blockerKeys),
- attempt.blockedBatchKeys,
+            attempt.blockedBatchKeys,
             isTruncated
                 || (attempt.isBatchRead && attempt.batchKeys == null)
                 || attempt.areInputsOmitted,

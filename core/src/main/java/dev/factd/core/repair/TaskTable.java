@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.wire.ReadKeys;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Multimaps;
@@ -24,6 +23,7 @@ import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

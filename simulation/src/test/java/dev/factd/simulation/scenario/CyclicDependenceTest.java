@@ -62,8 +62,8 @@ class CyclicDependenceTest {
   }
 
   /**
-   * The hashes of the keys select the fact that fails first. With a rate of 13, {@code price} fails,
-   * so no probe follows the cycle.
+   * The hashes of the keys select the fact that fails first. With a rate of 13, {@code price}
+   * fails, so no probe follows the cycle.
    */
   @ParameterizedTest
   @CsvSource({"basket, order, 0", "order, basket, 0", "basket, order, 13"})

@@ -509,7 +509,8 @@ class WaitCoverageTest {
       context.electLeader(TestCluster.SHARD_GROUP, 1);
       context.runFor(2_000);
 
-      new ManualWorker(context, 1).readAllFactsAtOnce();
+      new ManualWorker(context, 1, hello -> hello.getFunctionsBuilder(0).setVersion(1))
+          .readAllFactsAtOnce();
       context.defineFact("order", Key.ofFact("price"), Key.ofFact("undefined"));
       context.runFor(2_000);
 

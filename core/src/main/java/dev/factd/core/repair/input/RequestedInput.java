@@ -1,11 +1,10 @@
 package dev.factd.core.repair.input;
 
-import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.InputStatus;
+import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.wire.SegmentCursor;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
