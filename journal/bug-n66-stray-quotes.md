@@ -15,3 +15,7 @@ comma-separated file of two columns, any text with a comma in its last line has 
 
 **What a second tester (a model) found.** A short row, a section title between the marks, or marks in the key column still merged rows. Only the first
 and last lines are compared now, and in a tab-separated file any quoted cell with a tab and a line break is refused.
+
+**What a third tester (a model) found.** The exemption for two columns let `key,value` files with two stray marks import as one record. It now applies only if
+a space follows the comma of the last line, and that line shares no prefix of three characters with the key. Such rows as `tv, Monitor 27"` after `lamp, "Aurora` cannot be told
+from an address, and still merge. The test is `AmbiguousFileTest.refusesStrayQuotationMarksInTheValuesOfTwoColumns`.

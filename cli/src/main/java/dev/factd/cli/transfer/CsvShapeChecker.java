@@ -2,6 +2,7 @@ package dev.factd.cli.transfer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvShapeChecker {
   private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|[\r\n]");
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+  private static final int MIN_KEY_PREFIX_LENGTH = 3;
 
   private record CellCount(long lineNumber, int count) {}
 
@@ -62,8 +64,11 @@ final class CsvShapeChecker {
           && (delimiter == '\t' || countDelimiters(lines.getLast()) == column);
     }
     // Commas are common in a text of several lines, so their counts must fit exactly. One in the
-    // last line proves nothing, unless the quotes are ditto marks.
-    boolean isProse = cells.size() == 2 && column == 1 && !lines.getFirst().isEmpty();
+    // last line proves nothing if a space follows it, unless that line begins like the row's key,
+    // or the quotes are ditto marks.
+    boolean isProse = cells.size() == 2 && column == 1 && !lines.getFirst().isEmpty()
+        && lines.getLast().contains(", ")
+        && Strings.commonPrefix(cells.getFirst(), lines.getLast()).length() < MIN_KEY_PREFIX_LENGTH;
     return !isProse
         && countDelimiters(lines.getFirst()) == cells.size() - 1 - column
         && countDelimiters(lines.getLast()) == column;

@@ -186,6 +186,20 @@ class AmbiguousFileTest {
     assertThat(readEvidence(text)).containsExactly("chair=199");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"name/tv,Monitor 27", "name/tv, Monitor 27", "tv,Monitor 27"})
+  void refusesStrayQuotationMarksInTheValuesOfTwoColumns(String lastRow) {
+    assertRefused(
+        "key,value\nname/lamp,\"Aurora lamp\nname/desk,Oak desk\n" + lastRow + "\"\n",
+        "line 2: the quoted cell in column 2");
+  }
+
+  @Test
+  void addressWithACommaInItsLastLineIsOneValue() throws IOException {
+    assertThat(readEvidence("key,value\nshop,\"1 Main Street\nspringfield, IL\"\n"))
+        .containsExactly("shop=1 Main Street\nspringfield, IL");
+  }
+
   @Test
   void uneditedExportOfAnEarlierReleaseImportsWithoutOptions() throws IOException {
     String text = EXPORT_HEADER + "\"Key\",\"#SALE\",,\n\"Total oil\",\" \",,\n\"b\",,,\"aGk=\"\n";
