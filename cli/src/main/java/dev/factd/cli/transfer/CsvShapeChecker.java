@@ -66,9 +66,13 @@ final class CsvShapeChecker {
     // Commas are common in a text of several lines, so their counts must fit exactly. One in the
     // last line proves nothing if a space follows it, unless that line begins like the row's key,
     // or the quotes are ditto marks.
-    boolean isProse = cells.size() == 2 && column == 1 && !lines.getFirst().isEmpty()
-        && lines.getLast().contains(", ")
-        && Strings.commonPrefix(cells.getFirst(), lines.getLast()).length() < MIN_KEY_PREFIX_LENGTH;
+    boolean isProse =
+        cells.size() == 2
+            && column == 1
+            && !lines.getFirst().isEmpty()
+            && lines.getLast().contains(", ")
+            && Strings.commonPrefix(cells.getFirst(), lines.getLast()).length()
+                < MIN_KEY_PREFIX_LENGTH;
     return !isProse
         && countDelimiters(lines.getFirst()) == cells.size() - 1 - column
         && countDelimiters(lines.getLast()) == column;

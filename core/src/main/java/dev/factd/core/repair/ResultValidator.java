@@ -225,7 +225,7 @@ final class ResultValidator {
     if (changedHash != CommitWriter.COMMITTED) {
       tasks.setHints(task, computation.getInputRefs());
       tasks.recordSupersededRun(task, changedHash);
-      leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+      leases.releaseSuperseded(lease);
       return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
     }
     leases.end(lease, null);

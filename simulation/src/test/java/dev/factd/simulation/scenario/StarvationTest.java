@@ -9,6 +9,7 @@ import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -22,6 +23,8 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under 50 writes a second, every fact commits within a bound if its repair fits into one hold. */
@@ -178,6 +181,30 @@ class StarvationTest {
 
       assertThat(runChurn(context, 40, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
           .isLessThan(32_000);
+    }
+  }
+
+  /** A superseded run keeps the slot, so the next one cannot start with a hold. */
+  @ParameterizedTest
+  @ValueSource(ints = {9_000, 12_000, 14_000, 15_500})
+  void slowFunctionWithOneSlotCommitsInTheSecondLongHold(int computeMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFact(context, "risk", computeMillis, Key.ofEvidence("rate"));
+      Worker.Settings settings =
+          new Worker.Settings(
+              "worker",
+              context.functionVersions,
+              TestCluster.LEASE_MILLIS,
+              300_000,
+              1,
+              true,
+              true,
+              false);
+      new Worker(context.cluster, context.catalog, settings);
+      context.waitUntilValid("risk");
+
+      assertThat(runChurn(context, 120, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(3_000 + 2 * 16_000);
     }
   }
 
