@@ -31,9 +31,11 @@ final class ForcedMembers {
    * log, a participant that has it becomes a voter too, so that the next leader has that log.
    *
    * @param lastEntries the last entry of each participant, by node id
+   * @param unforcedIds the participants to which the override does not apply, such as empty ones.
+   *     They wait for ever if they form a majority, so they then become learners.
    */
   static Members chooseMembers(
-      Membership newestMembership, NavigableMap<Integer, LogPosition> lastEntries) {
+      Membership newestMembership, NavigableMap<Integer, LogPosition> lastEntries, Set<Integer> unforcedIds) {
     Set<Integer> voters = newestMembership.listAllVoters();
     voters.retainAll(lastEntries.keySet());
     voters.add(
@@ -41,6 +43,9 @@ final class ForcedMembers {
             lastEntries.keySet(),
             Comparator.<Integer, LogPosition>comparing(lastEntries::get)
                 .thenComparing(voters::contains)));
+    if (2 * voters.stream().filter(unforcedIds::contains).count() > voters.size()) {
+      voters.removeAll(unforcedIds);
+    }
     return new Members(
         List.copyOf(voters),
         lastEntries.keySet().stream().filter(id -> !voters.contains(id)).toList());

@@ -212,7 +212,9 @@ public final class Rejoin {
               knownMembers.members().voters(), isLogOlder(), this::lacksKnownEntry);
       // At the same position, a real log shows a demotion that knownMembers does not.
       int order = state.lastEntry().compareTo(newestState.lastEntry());
-      if (order > 0 || (order == 0 && reply.isRestored())) {
+      // Survivors continue from a real log, and not from the position of the known members.
+      boolean isUsable = !(isForced() && reply.isLogOlder());
+      if (isUsable && (order > 0 || (order == 0 && reply.isRestored()))) {
         if (!state.membership().equals(newestState.membership())) {
           previousRound = null;
         }
@@ -300,13 +302,13 @@ public final class Rejoin {
               ? "; most replicas lack log entries that the layout names; put their current disks back, or see --force-members"
               : describeMissingMajority());
     }
-    if (isForced() && round.listSilentNodes(listParticipants()).isEmpty() && isLogLost()) {
+    if (isForced() && listAwaitedParticipants().isEmpty() && isLogLost()) {
       return "no node that --force-members lists has a log, but the group had one; put a disk back, restore a backup, or for a shard see --accept-loss";
     }
     if (isForced()) {
       return "waiting for the log positions of nodes "
-          + round.listSilentNodes(listParticipants())
-          + ", which --force-members lists";
+          + listAwaitedParticipants()
+          + ", which --force-members lists; start them with the same list, or correct the list on all nodes";
     }
     Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
     Wait wait = round.isSufficient(newestState.membership(), silentVoters) ? findWait() : null;
@@ -455,17 +457,38 @@ public final class Rejoin {
     if (newestState.lastEntry().index() >= recoveryTerm) {
       // The other survivors have started the epoch, and may have added members since.
       override = RecoveryOverride.NONE;
-    } else if (lowerBound == null
-        && round.listSilentNodes(listParticipants()).isEmpty()
-        && !isLogLost()) {
+    } else if (lowerBound == null && listAwaitedParticipants().isEmpty() && !isLogLost()) {
       NavigableMap<Integer, LogPosition> lastEntries = new TreeMap<>();
-      round.getReplies().forEach((id, reply) -> lastEntries.put(id, reply.state().lastEntry()));
+      Set<Integer> unforcedIds = new TreeSet<>();
+      for (Map.Entry<Integer, PositionReply> entry : round.getReplies().entrySet()) {
+        boolean isUnforced = entry.getValue().isLogOlder();
+        lastEntries.put(
+            entry.getKey(), isUnforced ? LogPosition.EMPTY : entry.getValue().state().lastEntry());
+        if (isUnforced) {
+          unforcedIds.add(entry.getKey());
+        }
+      }
       lastEntries.put(nodeId, host.readState().lastEntry());
       lastEntries.keySet().retainAll(listParticipants());
-      Members members = ForcedMembers.chooseMembers(newestState.membership(), lastEntries);
+      Members members = ForcedMembers.chooseMembers(newestState.membership(), lastEntries, unforcedIds);
       setLowerBound(new Membership(members, List.of()), round);
       host.forceMembers(members);
     }
+  }
+
+  /**
+   * Returns the silent participants, and those that are not forced and so report a position that
+   * no real log reaches. As the lower bound, it would prevent every election.
+   */
+  private Set<Integer> listAwaitedParticipants() {
+    Set<Integer> awaitedIds = round.listSilentNodes(listParticipants());
+    for (int participantId : listParticipants()) {
+      PositionReply reply = round.getReplies().get(participantId);
+      if (reply != null && !newestState.lastEntry().isAtLeast(reply.state().lastEntry())) {
+        awaitedIds.add(participantId);
+      }
+    }
+    return awaitedIds;
   }
 
   /** Returns whether a forced round has found no entry of a group that has committed some. */
@@ -573,7 +596,7 @@ public final class Rejoin {
     return isFounding()
         ? null
         : new Wait(
-            "most voters have an empty disk, but another node has data or had it, so acknowledged writes may be lost; put the disks back, restore a backup, or see --force-members and --accept-loss",
+            "most voters have an empty disk, but another node has data or had it, so acknowledged writes may be lost; put the disks back or restore a backup; --force-members needs a node that has the log of this group, and --accept-loss gives up only a shard",
             Set.of());
   }
 

@@ -162,6 +162,22 @@ class ReopenedReplicaTest {
     assertThat(host.term).isGreaterThan(5);
   }
 
+  /** Without the flag, node 2 reports the position of {@code MOVED}, which no survivor's log has. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void survivorWaitsForAListedNodeThatLacksTheFlag(int entryCount) {
+    CommittedMembers known = new CommittedMembers(NEW_MEMBERS, MOVED.position(), List.of(0, 2), 3);
+    ScriptedHost host = openReplica(0, 4, NEW_MEMBERS, known, Set.of(0, 2));
+    openReplica(2, entryCount, NEW_MEMBERS, known, Set.of());
+    runRoundsAmong(Set.of(0, 2));
+    assertThat(host.rejoin.describeWait()).contains("nodes [2]", "with the same list");
+
+    openReplica(2, entryCount, NEW_MEMBERS, known, Set.of(0, 2));
+    runRoundsAmong(Set.of(0, 2));
+
+    assertThat(host.rejoin.isRestored()).isTrue();
+  }
+
   /** Otherwise a paused survivor would drop the voters that were added since. */
   @Test
   void lateSurvivorDoesNotForceMembersAfterTheEpochHasStarted() {

@@ -7,6 +7,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,6 +222,32 @@ class RecoveryEpochTest {
 
     assertThat(context.waitFor(context.startLookup(0, "quote", 1_000)).getStatus())
         .isEqualTo(FactStatus.FACT_STATUS_STALE);
+  }
+
+  /** Node 0 is gone, and only the last node has its disk. It is a learner or a voter. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void forcedRootGroupContinuesAlthoughMostListedVotersAreEmpty(int replicaCount) {
+    TestCluster context =
+        replicaCount == 3
+            ? TestCluster.startWithLearners(1, 1)
+            : TestCluster.startWithSpareNodes(1, replicaCount, 0);
+    int nodeCount = context.cluster.getNodes().size();
+    IntStream.range(0, nodeCount).forEach(context::waitUntilReady);
+    context.putEvidence("rate", 1);
+    ByteString value = context.getEvidence("rate").getValue();
+    context.runFor(1_000);
+    IntStream.range(0, nodeCount).forEach(context.cluster::crashNode);
+    List<Integer> survivorIds = IntStream.range(1, nodeCount).boxed().toList();
+    for (int nodeId : survivorIds.subList(0, survivorIds.size() - 1)) {
+      context.cluster.getConsensus().replaceDisk(nodeId, new Disk());
+    }
+
+    survivorIds.forEach(id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(survivorIds)));
+
+    context.waitUntil(
+        () -> survivorIds.stream().allMatch(id -> context.cluster.getNode(id).hasCaughtUp()));
+    assertThat(context.getEvidence("rate").getValue()).isEqualTo(value);
   }
 
   @ParameterizedTest
