@@ -40,8 +40,8 @@ public interface ConsensusFactory {
   void markNewGroup(int groupId);
 
   /**
-   * Lets the next replica of {@code groupId} found the group, although this node has set aside
-   * damaged files of it. A new group needs no such call.
+   * Lets the next replica of {@code groupId} set damaged files aside, and found the group although
+   * this node has such files of it. A new group needs no such call.
    */
   void ignoreDamagedCopies(int groupId);
 

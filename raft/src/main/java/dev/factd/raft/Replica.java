@@ -96,9 +96,10 @@ final class Replica {
     requests = new RequestHandler(node, channel, rejoin, elections, transfers, compactor);
   }
 
-  /** Returns whether another voter exists from which a damaged replica can be rebuilt. */
+  /** Returns whether a damaged replica can be rebuilt from another voter, or may start empty. */
   private static boolean isReplaceable(NodeContext context, GroupDefinition definition) {
-    return !context.settings().override().isActive() && hasOtherVoter(context, definition);
+    return definition.ignoresDamagedCopies()
+        || (!context.settings().override().isActive() && hasOtherVoter(context, definition));
   }
 
   private static boolean hasOtherVoter(NodeContext context, GroupDefinition definition) {

@@ -53,10 +53,11 @@ public record GroupStorage(
         throw new IOException(
             String.format(
                 Locale.ROOT,
-                "%s. Group %d has no other replica to recover from; restore %s from a backup",
+                "%s. Group %d has no other replica to recover from, or this start has a recovery flag; restore %s from a backup%s",
                 e.getMessage(),
                 groupId,
-                dataDirectory),
+                dataDirectory,
+                groupId == 0 ? "" : ". --accept-loss sets the files of shard " + (groupId - 1) + " aside"),
             e);
       }
       Path target = moveGroup(dataDirectory, groupId, "damaged");

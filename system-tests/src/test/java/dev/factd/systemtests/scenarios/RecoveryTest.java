@@ -436,6 +436,28 @@ class RecoveryTest {
     }
   }
 
+  /** No start without a flag can set the files of an only replica aside. */
+  @ConcurrentTest
+  void acceptedLossSetsTheDamagedFilesOfThatShardAside() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      LocalNode node = cluster.getProcesses().getNode(0);
+      client.put("rate", encodeNumber(1));
+      client.define(createDefinition("quote", "copy"));
+      node.kill();
+      Files.writeString(node.getDataDirectory().resolve("groups/1/term"), "damaged");
+
+      node.restart("--force-members=0");
+      waitUntil("the node refuses the damaged file", () -> !node.isAlive());
+      assertThat(Files.readString(node.getLogFile())).contains("--accept-loss sets");
+      node.restart("--force-members=0", "--accept-loss=0");
+
+      assertThat(client.lookup("quote").getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
+      assertThat(client.get("rate").getValue()).isEqualTo(encodeNumber(1));
+      assertThat(node.getDataDirectory().resolve("damaged/1/term")).hasContent("damaged");
+    }
+  }
+
   private static List<String> defineAndSave(TestCluster cluster) throws IOException {
     List<String> keys = createKeys("quote/", 20);
     cluster.getClient().defineAll(createDefinitions(keys, "copy"));
