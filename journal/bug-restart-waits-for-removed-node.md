@@ -10,7 +10,9 @@ The wait took its learners from that configuration.
 **Fix.** The wait omits the nodes that the saved layout lists as removed. It thus has the same learners as after the second entry.
 Keeping only the layout's learners was rejected: a saved layout may lack a node that the log has added.
 
-**What remains.** The wait is the same as before if no voter with the newest log has saved that layout.
+**What remains.** The wait is the same as before if no voter with the newest log has saved that layout. A voter saves it in the background, so only the log could show the removal,
+and the rejoin rule reads no entries. Omitting every leaving node was rejected: it may have continued the cluster with `--force-members`.
+`DemotionTest.votersThatHaveAllRestartedDoNotWaitForALearnerWhoseRemovalNoneHasSaved` is expected to fail.
 
 **Cost.** None.
 

@@ -35,7 +35,9 @@ final class ForcedMembers {
    *     They wait for ever if they form a majority, so they then become learners.
    */
   static Members chooseMembers(
-      Membership newestMembership, NavigableMap<Integer, LogPosition> lastEntries, Set<Integer> unforcedIds) {
+      Membership newestMembership,
+      NavigableMap<Integer, LogPosition> lastEntries,
+      Set<Integer> unforcedIds) {
     Set<Integer> voters = newestMembership.listAllVoters();
     voters.retainAll(lastEntries.keySet());
     voters.add(

@@ -470,15 +470,16 @@ public final class Rejoin {
       }
       lastEntries.put(nodeId, host.readState().lastEntry());
       lastEntries.keySet().retainAll(listParticipants());
-      Members members = ForcedMembers.chooseMembers(newestState.membership(), lastEntries, unforcedIds);
+      Members members =
+          ForcedMembers.chooseMembers(newestState.membership(), lastEntries, unforcedIds);
       setLowerBound(new Membership(members, List.of()), round);
       host.forceMembers(members);
     }
   }
 
   /**
-   * Returns the silent participants, and those that are not forced and so report a position that
-   * no real log reaches. As the lower bound, it would prevent every election.
+   * Returns the silent participants, and those that are not forced and so report a position that no
+   * real log reaches. As the lower bound, it would prevent every election.
    */
   private Set<Integer> listAwaitedParticipants() {
     Set<Integer> awaitedIds = round.listSilentNodes(listParticipants());

@@ -162,7 +162,9 @@ class ReopenedReplicaTest {
     assertThat(host.term).isGreaterThan(5);
   }
 
-  /** Without the flag, node 2 reports the position of {@code MOVED}, which no survivor's log has. */
+  /**
+   * Without the flag, node 2 reports the position of {@code MOVED}, which no survivor's log has.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void survivorWaitsForAListedNodeThatLacksTheFlag(int entryCount) {

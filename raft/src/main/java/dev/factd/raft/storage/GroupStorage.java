@@ -57,7 +57,9 @@ public record GroupStorage(
                 e.getMessage(),
                 groupId,
                 dataDirectory,
-                groupId == 0 ? "" : ". --accept-loss sets the files of shard " + (groupId - 1) + " aside"),
+                groupId == 0
+                    ? ""
+                    : ". --accept-loss sets the files of shard " + (groupId - 1) + " aside"),
             e);
       }
       Path target = moveGroup(dataDirectory, groupId, "damaged");

@@ -7,6 +7,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
@@ -14,6 +15,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
+import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Set;
@@ -128,6 +130,30 @@ class DemotionTest {
 
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
+  }
+
+  /** The voters have received the removal, and stop before they have saved that layout. */
+  @Test
+  @ExpectedToFail(
+      value = "the voters wait for a node whose removal none has saved",
+      withExceptions = OpenBugException.class)
+  void votersThatHaveAllRestartedDoNotWaitForALearnerWhoseRemovalNoneHasSaved() {
+    TestCluster context = TestCluster.startWithLearners(1, 1);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
+    ChangeMembershipRequest removal = ChangeMembershipRequest.newBuilder().setRemove(3).build();
+    context.transport.retryCall(api -> api.changeMembership(removal), _ -> {});
+    context.waitUntil(() -> consensus.getSavedLayout(0).getLeavingNodesList().contains(3));
+    ClusterLayout leavingLayout = consensus.getSavedLayout(0);
+    context.waitUntil(() -> consensus.getSavedLayout(3).getRemovedNodesList().contains(3));
+    List.of(0, 1, 2, 3).forEach(context.cluster::crashNode);
+    List.of(0, 1, 2).forEach(nodeId -> consensus.saveLayout(nodeId, leavingLayout));
+
+    List.of(0, 1, 2, 3).forEach(context.cluster::startNode);
+    context.runFor(30_000);
+
+    assertBugIsFixed(
+        () -> assertThat(getStatus(context, 0).getRoot().getRecoveryDetail()).isEmpty());
   }
 
   @Test
