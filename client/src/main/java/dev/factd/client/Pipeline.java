@@ -46,16 +46,22 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
           ErrorCode.ERROR_CODE_UNAVAILABLE,
           "the call waited for an earlier change of this client to the same key");
 
+  private final FactdException queueTimeout =
+      new RetryableException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "timed out in this client's queue, with too little time left for an answer");
+
   final Cluster cluster;
   final PendingCalls<R, C> pendingCalls;
   private final Policy policy;
   private final RetryBudget budget;
   private final RetryQueue<C> retries;
   private final SendWindow window;
+  private final DeadlineMargin margin = new DeadlineMargin();
   private final PeriodicTask tickTask;
   private boolean isWaitingForWindow;
 
-  /** The attempts that are neither answered nor superseded, oldest first. */
+  /** The attempts that may still be hedged, oldest first. */
   private final Map<NodeConnection, Set<Attempt<C>>> attemptsByNode = new HashMap<>();
 
   Pipeline(Context context, Policy policy) {
@@ -63,7 +69,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     cluster = context.cluster();
     budget = context.budget();
     window = new SendWindow(policy.maxWindowSize());
-    retries = new RetryQueue<>(budget, window, System.nanoTime());
+    retries = new RetryQueue<>(budget, window, margin, System.nanoTime());
     tickTask = new PeriodicTask(cluster, TICK_INTERVAL, this::tick);
     pendingCalls =
         new PendingCalls<>(
@@ -72,7 +78,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
             policy.maxBatchSize(),
             this::handleSubmissions,
             this::releaseCall,
-            batch -> runOnIoThread(() -> List.copyOf(batch.attempts).forEach(this::closeAttempt)));
+            batch -> runOnIoThread(() -> closeBatch(batch)));
   }
 
   /**
@@ -133,10 +139,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       retries.sendRetries(System.nanoTime(), this::sendCalls);
       Batch<C> batch;
       while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
-        List<C> calls = batch.getUnfinishedCalls();
-        acceptCalls(batch, calls);
-        sendCalls(
-            batch, policy.isChange() ? deferCalls(batch, calls) : calls, AttemptHistory.EMPTY);
+        sendBatch(batch);
       }
       isWaitingForWindow = !window.isOpen();
       if (needsTick()) {
@@ -145,15 +148,29 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     }
   }
 
-  /** Sends one attempt to each node that the router chooses, or queues a retry if there is none. */
-  final void sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history) {
+  private void sendBatch(Batch<C> batch) {
+    List<C> calls = batch.getUnfinishedCalls();
+    if (margin.isTooLate(batch, System.nanoTime())) {
+      calls.forEach(call -> pendingCalls.failCall(batch, call, queueTimeout));
+    } else {
+      acceptCalls(batch, calls);
+      sendCalls(batch, policy.isChange() ? deferCalls(batch, calls) : calls, AttemptHistory.EMPTY);
+    }
+  }
+
+  /**
+   * Sends one attempt to each node that the router chooses, or queues a retry if there is none.
+   * Returns whether it has sent an attempt.
+   */
+  final boolean sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history) {
     long nowNanos = System.nanoTime();
     if (calls.isEmpty() || batch.getRemainingNanos(nowNanos) <= 0) {
-      return;
+      return false;
     }
     List<NodeConnection> rankedNodes = rankNodes(history, nowNanos);
-    if (rankedNodes.isEmpty()
-        || isRetryFutile(batch, calls, history, rankedNodes.get(0), nowNanos)) {
+    boolean isDelayed =
+        rankedNodes.isEmpty() || isRetryFutile(batch, calls, history, rankedNodes.get(0), nowNanos);
+    if (isDelayed) {
       RetryQueue.Retry<C> retry = retries.addRetry(batch, history.addDelay(), false, nowNanos);
       calls.forEach(call -> retries.addCall(retry, call));
     } else {
@@ -175,6 +192,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
           });
     }
     tickTask.start();
+    return !isDelayed;
   }
 
   /** Completes the call at {@code index}, unless another attempt or the deadline came first. */
@@ -341,6 +359,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
         return;
       }
       attempts.remove(attempt);
+      if (attempts.size() >= budget.getTokenCount() && margin.isTooLate(attempt.batch, nowNanos)) {
+        continue;
+      }
       AttemptHistory history = attempt.history.addHedge(attempt);
       if (hasResponsiveNode(history, nowNanos)) {
         List<C> calls = attempt.getUnansweredCalls();
@@ -368,6 +389,17 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       closeAttempt(attempt);
     }
     return call;
+  }
+
+  private void closeBatch(Batch<C> batch) {
+    for (Attempt<C> attempt : List.copyOf(batch.attempts)) {
+      long nowNanos = System.nanoTime();
+      if (batch.getRemainingNanos(nowNanos) <= 0
+          && attempt.node.getHealth().isResponsive()) {
+        margin.recordTimeout(attempt, nowNanos);
+      }
+      closeAttempt(attempt);
+    }
   }
 
   private void closeAttempt(Attempt<C> attempt) {

@@ -39,10 +39,8 @@ final class RetryBudget {
     return (int) tokenCount;
   }
 
-  /** Takes up to {@code requestedCount} tokens, and returns how many it took. */
-  int takeTokens(int requestedCount) {
-    int takenCount = Math.min(requestedCount, getTokenCount());
-    tokenCount -= takenCount;
-    return takenCount;
+  /** Takes up to {@code requestedCount} tokens. */
+  void takeTokens(int requestedCount) {
+    tokenCount -= Math.min(requestedCount, getTokenCount());
   }
 }

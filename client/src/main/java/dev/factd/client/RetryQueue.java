@@ -35,7 +35,8 @@ final class RetryQueue<C extends Call<?>> {
   }
 
   interface Sender<C extends Call<?>> {
-    void sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history);
+    /** Returns false if it has sent nothing. */
+    boolean sendCalls(Batch<C> batch, List<C> calls, AttemptHistory history);
   }
 
   // The backoff doubles from 2 to 32 ms, and is 8 times as long after an overload refusal.
@@ -51,6 +52,7 @@ final class RetryQueue<C extends Call<?>> {
 
   private final RetryBudget budget;
   private final SendWindow window;
+  private final DeadlineMargin margin;
   private final Queue<Retry<C>> delayedRetries =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
 
@@ -64,9 +66,10 @@ final class RetryQueue<C extends Call<?>> {
   private long overloadStartNanos;
   private long overloadRefusalNanos;
 
-  RetryQueue(RetryBudget budget, SendWindow window, long nowNanos) {
+  RetryQueue(RetryBudget budget, SendWindow window, DeadlineMargin margin, long nowNanos) {
     this.budget = budget;
     this.window = window;
+    this.margin = margin;
     sendNanos = nowNanos;
     overloadRefusalNanos = nowNanos - MAX_BURST_NANOS;
   }
@@ -112,12 +115,10 @@ final class RetryQueue<C extends Call<?>> {
     return budget.getTokenCount() > 0 || nowNanos - sendNanos >= MAX_IDLE_NANOS;
   }
 
-  /**
-   * Pays for up to {@code requestedCount} calls after {@link #hasBudget}, and returns the count.
-   */
-  int takeBudget(int requestedCount, long nowNanos) {
+  /** Pays for {@code sentCount} calls, as far as the tokens last, after {@link #hasBudget}. */
+  void takeBudget(int sentCount, long nowNanos) {
     sendNanos = nowNanos;
-    return Math.max(1, budget.takeTokens(requestedCount));
+    budget.takeTokens(sentCount);
   }
 
   /** Passes the calls that may be retried now to {@code sender}, oldest first. */
@@ -133,11 +134,14 @@ final class RetryQueue<C extends Call<?>> {
     }
     while (!dueRetries.isEmpty() && window.isOpen() && hasBudget(nowNanos)) {
       Retry<C> retry = dueRetries.element();
+      // The calls of a dropped retry fail at their deadline.
+      boolean isDropped = callCount > budget.getTokenCount() && margin.isTooLate(retry.batch, nowNanos);
       callCount -= retry.calls.size();
-      retry.calls = Batch.selectUnfinished(retry.calls);
+      retry.calls = isDropped ? List.of() : Batch.selectUnfinished(retry.calls);
       callCount += retry.calls.size();
-      if (!retry.calls.isEmpty()) {
-        sendCalls(retry, takeBudget(retry.calls.size(), nowNanos), sender);
+      int count = Math.min(retry.calls.size(), Math.max(1, budget.getTokenCount()));
+      if (count > 0 && sendCalls(retry, count, sender)) {
+        takeBudget(count, nowNanos);
       }
       if (retry.calls.isEmpty()) {
         dueRetries.remove();
@@ -145,11 +149,11 @@ final class RetryQueue<C extends Call<?>> {
     }
   }
 
-  private void sendCalls(Retry<C> retry, int count, Sender<C> sender) {
+  private boolean sendCalls(Retry<C> retry, int count, Sender<C> sender) {
     List<C> head = retry.calls.subList(0, count);
     List<C> calls = Batch.selectUnfinished(head);
     head.clear();
     callCount -= count;
-    sender.sendCalls(retry.batch, calls, retry.history);
+    return sender.sendCalls(retry.batch, calls, retry.history);
   }
 }
