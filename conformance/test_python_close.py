@@ -6,11 +6,12 @@ import signal
 import subprocess
 import sys
 import threading
+from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
 import pytest
-from factd import Client, ClientOptions, FactdError, PermanentError, Publisher
+from factd import Client, ClientOptions, FactdError, PermanentError
 from factd._cluster import Attempt
 from factd._signals import check_is_not_held
 from fakes import FakeNode
@@ -44,36 +45,71 @@ def test_close_while_a_write_is_registered_flushes_the_publisher(node: FakeNode,
     assert {write.changes[0].put.value for write in node.writes} == {b"accepted"}
 
 
-def test_interrupt_at_any_call_of_publish_leaves_no_lock_held(node: FakeNode) -> None:
-    """Python runs a signal handler when a function starts, and when a built-in one returns."""
+@pytest.mark.parametrize("operation", ["publish", "put_all", "compare_and_set", "define"])
+def test_interrupt_at_any_call_of_a_change_leaves_no_lock_held(node: FakeNode, operation: str) -> None:
+    def raise_interrupt() -> None:
+        raise KeyboardInterrupt
+
+    def interrupt_change(client: Client, event_index: int) -> bool:
+        publisher = client.create_publisher()
+        wait_until(lambda: vars(publisher._sender._condition)["_waiters"])
+        changes: dict[str, Callable[[], object]] = {
+            "publish": lambda: publisher.publish("key", b""),
+            "put_all": lambda: client.put_all({"key": b"", "other": b""}),
+            "compare_and_set": lambda: client.compare_and_set("key", 0, b""),
+            "define": lambda: client.define("key", "function"),
+        }
+        try:
+            return run_with_handler(changes[operation], raise_interrupt, event_index)
+        except KeyboardInterrupt:
+            check_is_not_held(*client._cluster.client_locks)
+            publisher.flush()
+            wait_until(lambda: not any(client._writer.locks._queues.values()))
+            wait_until(lambda: not client._writer._atomic_sequences_by_key)
+            return True
+
     for event_index in itertools.count():
         with Client(node.address) as client:
-            is_interrupted = interrupt_publish(client.create_publisher(), event_index)
-            check_is_not_held(*client._cluster.client_locks)
-        if not is_interrupted:
-            return
+            client.get("key")
+            if not interrupt_change(client, event_index):
+                return
 
 
-def interrupt_publish(publisher: Publisher, event_index: int) -> bool:
-    wait_until(lambda: vars(publisher._sender._condition)["_waiters"])
+def test_registered_write_is_sent_while_a_signal_handler_runs(node: FakeNode) -> None:
+    """A handler that closes the client waits for published values, which may follow that write."""
+    with Client(node.address) as client:
+
+        def wait_for_registered_write() -> None:
+            sequence = client._writer._last_sequence
+            wait_until(lambda: any(write.id.sequence == sequence for write in node.writes))
+
+        client.put("key", b"")
+        for event_index in itertools.count():
+            if not run_with_handler(lambda: client.put("key", b""), wait_for_registered_write, event_index):
+                return
+
+
+def run_with_handler(function: Callable[[], object], handler: Callable[[], None], event_index: int) -> bool:
+    """Run `handler` like a signal handler, and return whether `function` has reached `event_index`.
+
+    Python runs a signal handler when a function starts, and when a built-in one returns.
+    """
     indexes = itertools.count()
 
-    def raise_interrupt(frame: FrameType, event: str, argument: object) -> None:
+    def handle_event(frame: FrameType, event: str, argument: object) -> None:
         is_in_sdk = frame.f_globals.get("__name__", "").startswith(("factd", "threading"))
         if is_in_sdk and event in ("call", "c_return") and next(indexes) == event_index:
-            raise KeyboardInterrupt
+            handler()
 
     # The interpreter would ignore an interrupt in a finalizer.
     gc.disable()
     try:
-        sys.setprofile(raise_interrupt)
-        publisher.publish("key", b"")
-    except KeyboardInterrupt:
-        return True
+        sys.setprofile(handle_event)
+        function()
     finally:
         sys.setprofile(None)
         gc.enable()
-    return False
+    return next(indexes) > event_index
 
 
 def test_main_thread_runs_no_grpc_code_during_a_call(node: FakeNode) -> None:

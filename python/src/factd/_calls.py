@@ -1,7 +1,6 @@
 """Unary calls with retries and failover."""
 
 import time
-from concurrent.futures import CancelledError
 from contextlib import closing, suppress
 from typing import Generic
 
@@ -9,7 +8,7 @@ from google.protobuf.message import Message
 
 from factd._cluster import Attempt, Cluster, Response
 from factd._limits import MAX_REQUEST_BYTES
-from factd._signals import run_outside_main_thread
+from factd._signals import check_is_not_cancelled, run_outside_main_thread
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, RetryableError, create_invalid_argument, create_unavailable, create_unknown_outcome
 from factd.v1.cluster_pb2 import GetTopologyRequest, Topology
@@ -54,8 +53,6 @@ class Call(Generic[Response]):
         self._timeout_tick_count = MIN_TIMEOUT_TICK_COUNT
         # The first attempt that stalled continues beside the later ones, since it may be a slow transfer.
         self._stalled_attempt: Attempt[Response] | None = None
-        # An exception from a signal handler has ended the caller's wait.
-        self._is_cancelled = False
 
     def send_request(self, request: Message) -> Response:
         if request.ByteSize() > MAX_REQUEST_BYTES:
@@ -64,17 +61,7 @@ class Call(Generic[Response]):
             )
         if not isinstance(request, GetTopologyRequest):
             discover_nodes(self._cluster, self._deadline)
-        try:
-            return run_outside_main_thread(lambda: self._run_call(request), TICK_S)
-        except FactdError:
-            raise
-        except BaseException:
-            self._is_cancelled = True
-            raise
-
-    def _check_is_not_cancelled(self) -> None:
-        if self._is_cancelled:
-            raise CancelledError
+        return run_outside_main_thread(lambda: self._run_call(request), TICK_S)
 
     def _run_call(self, request: Message) -> Response:
         try:
@@ -91,7 +78,7 @@ class Call(Generic[Response]):
     def _repeat_attempts(self, request: Message) -> Response:
         failure_count = 0
         while True:
-            self._check_is_not_cancelled()
+            check_is_not_cancelled()
             address = self._cluster.get_preferred_address()
             try:
                 return self._send_attempt(address, request)
@@ -134,7 +121,7 @@ class Call(Generic[Response]):
                 attempt.close()
 
     def _check_progress(self, address: str, watchdog: Watchdog) -> None:
-        self._check_is_not_cancelled()
+        check_is_not_cancelled()
         now = time.monotonic()
         if now >= self._deadline:
             raise create_unavailable(f"{address}: DEADLINE_EXCEEDED: no response")

@@ -74,6 +74,10 @@ class KeyLocks:
                 self._queues.setdefault(key, []).append(locks)
             return locks
 
+    def find_locks(self, key: Key, sequence: int) -> LockSet | None:
+        with self._lock:
+            return next((locks for locks in self._queues.get(key, ()) if locks.sequence == sequence), None)
+
     def is_acquired(self, locks: LockSet) -> bool:
         with self._lock:
             return not locks.is_barrier or not any(

@@ -2,6 +2,7 @@
 
 Enter those locks directly. Condition and contextmanager run Python code after they acquire a lock, and an exception
 from a signal handler there leaves it locked. gRPC uses Condition, so its calls never run on the main thread.
+Nor do the changes that wait for an answer, because later changes wait for them.
 """
 
 import os
@@ -9,6 +10,9 @@ import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from concurrent.futures import CancelledError
+from contextlib import suppress
+from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
@@ -16,8 +20,22 @@ from factd.errors import PermanentError
 from factd.v1.common_pb2 import ErrorCode
 
 _Result = TypeVar("_Result")
-# A function, and the queue for its result and its exception.
-_Job = tuple[Callable[[], Any], SimpleQueue[tuple[Any, BaseException | None]]]
+
+
+@dataclass
+class _Job:
+    function: Callable[[], Any]
+    # Receives the result and the exception.
+    outcomes: SimpleQueue[tuple[Any, BaseException | None]] = field(default_factory=SimpleQueue)
+    # The main thread no longer waits, as after an exception from a signal handler.
+    is_cancelled: bool = False
+
+
+class _ThreadState(threading.local):
+    job: _Job | None = None
+
+
+_thread_state = _ThreadState()
 
 # The job queues of the idle call threads. A forked process inherits no thread. There is a second thread only after
 # a signal handler has interrupted a call.
@@ -25,8 +43,9 @@ _idle_queues_by_pid: defaultdict[int, list[SimpleQueue[_Job]]] = defaultdict(lis
 
 
 def run_outside_main_thread(function: Callable[[], _Result], poll_interval_s: float) -> _Result:
-    """Return the result of `function`, which no signal handler interrupts. It continues if the wait is interrupted.
+    """Return the result of `function`, which no signal handler interrupts.
 
+    If the wait is interrupted, `function` continues until it calls check_is_not_cancelled.
     A signal that another thread receives does not end the wait, so its handler runs after `poll_interval_s`.
     """
     if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
@@ -40,30 +59,38 @@ def run_outside_main_thread(function: Callable[[], _Result], poll_interval_s: fl
         except RuntimeError:
             # No thread can start while the interpreter exits.
             return function()
-    outcomes: SimpleQueue[tuple[Any, BaseException | None]] = SimpleQueue()
-    jobs.put((function, outcomes))
-    while True:
-        try:
-            result, error = outcomes.get(timeout=poll_interval_s)
-        except Empty:
-            continue
-        if error:
-            raise error
-        return cast(_Result, result)
+    job = _Job(function)
+    outcome = None
+    try:
+        jobs.put(job)
+        while outcome is None:
+            with suppress(Empty):
+                outcome = job.outcomes.get(timeout=poll_interval_s)
+    finally:
+        job.is_cancelled = True
+    result, error = outcome
+    if error:
+        raise error
+    return cast(_Result, result)
+
+
+def check_is_not_cancelled() -> None:
+    if _thread_state.job and _thread_state.job.is_cancelled:
+        raise CancelledError
 
 
 def _run_jobs(jobs: SimpleQueue[_Job]) -> None:
     outcome: tuple[Any, BaseException | None]
     while True:
-        function, outcomes = jobs.get()
+        job = _thread_state.job = jobs.get()
         try:
-            outcome = function(), None
+            outcome = job.function(), None
         except BaseException as error:
             outcome = None, error
         _idle_queues_by_pid[os.getpid()].append(jobs)
-        outcomes.put(outcome)
+        job.outcomes.put(outcome)
         # A client that nobody has closed can still be collected.
-        del function, outcomes, outcome
+        del job, _thread_state.job, outcome
 
 
 def run_close(close: Callable[[], None], locks: Iterable[threading.RLock]) -> None:

@@ -2,17 +2,17 @@
 
 import secrets
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable
 from copy import copy
+from typing import TypeVar
 
 from google.protobuf.message import Message
 
 from factd._calls import Call, OutdatedRequestError, discover_nodes
 from factd._cluster import Cluster
 from factd._locks import Key, KeyLocks, LockSet, Mode
-from factd._signals import check_is_not_held
-from factd._watchdog import Watchdog
+from factd._signals import check_is_not_held, run_outside_main_thread
+from factd._watchdog import TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable, create_unknown_outcome
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.evidence_pb2 import Change, Condition, WriteId, WriteOutcome, WriteRequest, WriteResponse
@@ -20,6 +20,8 @@ from factd.v1.evidence_pb2 import Change, Condition, WriteId, WriteOutcome, Writ
 _UNMATCHABLE_VERSION = 1
 # Past this count, the oldest key is dropped.
 _MAX_ABANDONED_KEY_COUNT = 100_000
+
+_Result = TypeVar("_Result")
 
 
 def find_rejection(response: WriteResponse) -> FactdError | None:
@@ -87,15 +89,21 @@ class Writer:
         # A write before the previous barrier may be abandoned later, without a new attempt of this one.
         request.last_abandoned_sequence = request.id.sequence - 1 if locks.is_barrier else self.last_abandoned_sequence
 
-    @contextmanager
-    def lock_keys(self, namespace: str, names: Iterable[str], deadline: float) -> Iterator[None]:
+    def run_with_locks(
+        self, namespace: str, names: Iterable[str], deadline: float, change: Callable[[], _Result]
+    ) -> _Result:
         """Order a change that is no write."""
-        locks = self.locks.request_locks(LockSet({(namespace, name): Mode.EXCLUSIVE for name in names}))
-        try:
-            self.locks.wait_for_locks(locks, deadline)
-            yield
-        finally:
-            self.locks.release_locks(locks)
+
+        def run_change() -> _Result:
+            locks = self.locks.request_locks(LockSet({(namespace, name): Mode.EXCLUSIVE for name in names}))
+            try:
+                self.locks.wait_for_locks(locks, deadline)
+                return change()
+            finally:
+                self.locks.release_locks(locks)
+
+        check_is_not_held(self._lock)
+        return run_outside_main_thread(run_change, TICK_S)
 
     def get_base_revision(self) -> int:
         revision = max(self._known_revision, self._cluster.topology.revision)
@@ -110,6 +118,10 @@ class Writer:
         self._known_revision = max(self._known_revision, revision)
 
     def send_write(self, request: WriteRequest) -> WriteResponse:
+        check_is_not_held(self._lock)
+        return run_outside_main_thread(lambda: self._run_write(request), TICK_S)
+
+    def _run_write(self, request: WriteRequest) -> WriteResponse:
         deadline = self._cluster.compute_deadline()
         locks = self.register_write(request)
         response = None

@@ -252,8 +252,10 @@ class Client:
 
     def _define_batch(self, definitions: list[Definition]) -> DefineResponse:
         deadline = self._cluster.compute_deadline()
-        with self._writer.lock_keys("fact", (definition.key for definition in definitions), deadline):
-            self._writer.cancel_abandoned_writes((definition.key for definition in definitions), deadline)
+        keys = [definition.key for definition in definitions]
+
+        def send_definitions() -> DefineResponse:
+            self._writer.cancel_abandoned_writes(keys, deadline)
             while True:
                 revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
                 request = DefineRequest(definitions=definitions, base_revision=revision)
@@ -264,6 +266,8 @@ class Client:
                     if error.code != ErrorCode.ERROR_CODE_REQUEST_EXPIRED:
                         raise
 
+        return self._writer.run_with_locks("fact", keys, deadline, send_definitions)
+
     def _change_subscription(
         self,
         method: str,
@@ -271,11 +275,14 @@ class Client:
         response_type: type[SubscribeResponse | UnsubscribeResponse],
     ) -> None:
         deadline = self._cluster.compute_deadline()
-        with self._writer.lock_keys("subscription", [request.name], deadline):
+
+        def send_change() -> None:
             request.request_id = send_read(
                 self._cluster, "CreateRequestId", CreateRequestIdRequest(), CreateRequestIdResponse, deadline
             ).request_id
             Call(self._cluster, method, response_type, deadline, is_change=True).send_request(request)
+
+        self._writer.run_with_locks("subscription", [request.name], deadline, send_change)
 
     def _iterate_pages(
         self, method: str, request: ScanEvidenceRequest | ScanFactsRequest | ListFactsRequest, page_type: type[_Page]

@@ -131,12 +131,21 @@ class _Sender:
                 raise RetryableError(ErrorCode.ERROR_CODE_OVERLOADED, f"{_MAX_PENDING_COUNT} keys are unacknowledged")
             # The id is never resolved, because a replaced value may stay in flight without an outcome.
             request = WriteRequest(changes=[Change(put=Put(key=key, value=value))])
-            locks = self._newest_locks[key] = self._writer.register_write(request, self._newest_locks.get(key))
-            pending = _PendingValue(key, request, locks, self._cluster.compute_deadline())
-            self._latest_values[locks] = self._unsent_values[locks] = pending
-            self._oldest_sequences.setdefault(locks, request.id.sequence)
-            if len(self._unsent_values) == 1:
-                self._condition.notify_all()
+            try:
+                self._queue_value(key, request, self._writer.register_write(request, self._newest_locks.get(key)))
+            except BaseException:
+                # A signal handler has raised it. Later writes wait for a registered value, so it must be sent.
+                if locks := self._writer.locks.find_locks(("evidence", key), request.id.sequence):
+                    self._queue_value(key, request, locks)
+                raise
+
+    def _queue_value(self, key: str, request: WriteRequest, locks: LockSet) -> None:
+        pending = _PendingValue(key, request, locks, self._cluster.compute_deadline())
+        self._newest_locks[key] = locks
+        self._latest_values[locks] = self._unsent_values[locks] = pending
+        self._oldest_sequences.setdefault(locks, request.id.sequence)
+        if len(self._unsent_values) == 1:
+            self._condition.notify_all()
 
     def refuse_values(self, error: PermanentError) -> None:
         with self._lock:

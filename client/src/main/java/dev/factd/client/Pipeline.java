@@ -394,8 +394,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
   private void closeBatch(Batch<C> batch) {
     for (Attempt<C> attempt : List.copyOf(batch.attempts)) {
       long nowNanos = System.nanoTime();
-      if (batch.getRemainingNanos(nowNanos) <= 0
-          && attempt.node.getHealth().isResponsive()) {
+      if (batch.getRemainingNanos(nowNanos) <= 0 && attempt.node.getHealth().isResponsive()) {
         margin.recordTimeout(attempt, nowNanos);
       }
       closeAttempt(attempt);

@@ -135,7 +135,8 @@ final class RetryQueue<C extends Call<?>> {
     while (!dueRetries.isEmpty() && window.isOpen() && hasBudget(nowNanos)) {
       Retry<C> retry = dueRetries.element();
       // The calls of a dropped retry fail at their deadline.
-      boolean isDropped = callCount > budget.getTokenCount() && margin.isTooLate(retry.batch, nowNanos);
+      boolean isDropped =
+          callCount > budget.getTokenCount() && margin.isTooLate(retry.batch, nowNanos);
       callCount -= retry.calls.size();
       retry.calls = isDropped ? List.of() : Batch.selectUnfinished(retry.calls);
       callCount += retry.calls.size();

@@ -63,7 +63,8 @@ class FeedRecoveryTest extends ClientTestBase {
     writeUntil(() -> false, TIMEOUT.multipliedBy(2), () -> {});
 
     endOutage();
-    writeUntil(() -> answerCount.get() > 1000, TIMEOUT.multipliedBy(4), answerCount::incrementAndGet);
+    writeUntil(
+        () -> answerCount.get() > 1000, TIMEOUT.multipliedBy(4), answerCount::incrementAndGet);
 
     assertThat(answerCount).hasValueGreaterThan(1000);
   }

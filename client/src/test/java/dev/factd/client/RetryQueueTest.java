@@ -12,7 +12,8 @@ class RetryQueueTest {
   private static final int TICK_MILLIS = 2;
 
   private final RetryBudget budget = new RetryBudget(0);
-  private final RetryQueue<PendingLookup> queue = new RetryQueue<>(budget, new SendWindow(1), new DeadlineMargin(), 0);
+  private final RetryQueue<PendingLookup> queue =
+      new RetryQueue<>(budget, new SendWindow(1), new DeadlineMargin(), 0);
   private long nowNanos;
   private int sentCount;
 
@@ -33,10 +34,12 @@ class RetryQueueTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
       budget.advanceTime(nowNanos);
       int previousCount = sentCount;
-      queue.sendRetries(nowNanos, (batch, calls, history) -> {
- sentCount += calls.size();
- return true;
- });
+      queue.sendRetries(
+          nowNanos,
+          (batch, calls, history) -> {
+            sentCount += calls.size();
+            return true;
+          });
       for (int index = previousCount; areRetriesAnswered && index < sentCount; index++) {
         budget.recordAnswer(true);
       }
