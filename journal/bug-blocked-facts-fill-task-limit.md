@@ -14,8 +14,7 @@
 **Failed attempt.** A task that a blocked reader waits for cannot be evicted. With a limit of 16 tasks, seed 250 of the simulation stalled on a shard that had only such tasks. Asking the node's other
 leaders to evict did not help, because the readers were on other nodes. Such a shard now always has room for a few active tasks, unless it is full of cycles or crashing facts.
 
-**What remains.** Only a task has a failure, so an evicted fact is STALE until it runs again, and the wait for a write that fails more facts than the limit times out. A stored failure would need the
-subscription to its failed input, which is most of a task. `TaskEvictionTest.waitEndsAfterMoreDependentsHaveFailedThanTheLimit` is expected to fail.
+**What remains.** Only a task has a failure message, so an evicted fact is STALE until it runs again. Waits were [fixed later](bug-waits-for-evicted-facts.md).
 
 **Cost.** Past the limit, a wait costs a scan of the table, and a shard runs one at a time. An evicted fact starts its backoff again. A record's annotations have one more field.
 

@@ -6,6 +6,7 @@ import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
 import dev.factd.protocol.RepairProgress;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ final class WriteProgress {
 
   // For each candidate, the least time between two passes. It is about 20 times a candidate's cost.
   private static final long PASS_INTERVAL_NANOS = 2_000;
+
+  // A wait polls more often than this, so a longer pause separates two waits for one write.
+  private static final long WAIT_SEPARATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long NO_CURSOR = -1;
   private static final ShardProgress SCANNING =
       ShardProgress.newBuilder()
@@ -49,6 +54,7 @@ final class WriteProgress {
   private final ProgressQuery query;
   private final Budget budget;
   private final TermLoop loop;
+  private final EvidenceTable evidence;
   private final FactStore store;
   private final LeaderLog log;
   private final RepairView repairs;
@@ -77,11 +83,16 @@ final class WriteProgress {
   private @Nullable RepairProgress progress;
   private long passEndNanos;
   private long changedNanos;
+  private long replyNanos;
+  // The revision of the evidence table when the present wait began.
+  private long startRevision;
 
   /** The candidates that a pass has kept. */
   private static final class Pass {
     final LongArrayList remainingHashes = new LongArrayList();
+    // Omits the facts whose tasks were evicted, since no limit bounds their number.
     final LongSet failedHashes = new LongOpenHashSet();
+    int failedCount;
     // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
     int undeterminedCount;
 
@@ -91,7 +102,7 @@ final class WriteProgress {
     }
 
     int getStaleCount() {
-      return remainingHashes.size() - failedHashes.size() - undeterminedCount;
+      return remainingHashes.size() - failedCount - undeterminedCount;
     }
   }
 
@@ -106,6 +117,7 @@ final class WriteProgress {
     this.query = query;
     this.budget = budget;
     this.loop = loop;
+    this.evidence = evidence;
     this.store = store;
     this.log = log;
     this.repairs = repairs;
@@ -151,6 +163,14 @@ final class WriteProgress {
 
   /** {@code callback} does not run if the term ends first. */
   void readProgress(Consumer<ShardProgress> callback) {
+    long now = loop.getNanoTime();
+    if (startRevision == 0
+        || (!isRunning()
+            && pass.getStaleCount() == 0
+            && now - replyNanos > WAIT_SEPARATION_NANOS)) {
+      startRevision = evidence.getRevision();
+    }
+    replyNanos = now;
     if (!callbacks.isEmpty()) {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
@@ -240,17 +260,39 @@ final class WriteProgress {
   }
 
   private void checkCandidate(long hash) {
-    RepairView.Repair repair = repairs.findRepair(hash);
+    RepairView.Repair present = repairs.findRepair(hash);
+    RepairView.Repair repair = present == null ? null : applyEvictedStatus(hash, present);
     Dependence dependence = repair == null ? Dependence.INDEPENDENT : matchCandidate(hash, repair);
     if (repair == null || dependence == Dependence.INDEPENDENT) {
       return;
     }
     pass.remainingHashes.add(hash);
     if (dependence == Dependence.DEPENDENT && repair.failure() != null) {
-      pass.failedHashes.add(hash);
+      pass.failedCount++;
+      if (repair.equals(present)) {
+        pass.failedHashes.add(hash);
+      }
     } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
       pass.undeterminedCount++;
     }
+  }
+
+  /** A fact whose task was evicted counts as that task did, while the task's cause holds. */
+  private RepairView.Repair applyEvictedStatus(long hash, RepairView.Repair repair) {
+    if (repair.isSettled() || !repairs.hasSkippedFacts()) {
+      return repair;
+    }
+    FactRecord record = log.getLatest(hash);
+    if (record == null) {
+      return repair;
+    }
+    FactAnnotations annotations = record.getAnnotations();
+    if (!keys.isStillSettled(annotations, startRevision)) {
+      return repair;
+    }
+    String failure = annotations.getUndefinedFactHash() == 0 ? "" : null;
+    return new RepairView.Repair(
+        repair.state(), repair.waitsFor(), repair.attemptCount(), failure, true);
   }
 
   private Dependence matchCandidate(long hash, RepairView.Repair repair) {
@@ -278,7 +320,7 @@ final class WriteProgress {
     RepairProgress next =
         RepairProgress.newBuilder()
             .setStaleCount(pass.getStaleCount())
-            .setFailedCount(pass.failedHashes.size())
+            .setFailedCount(pass.failedCount)
             .setIsScanning(scanCursor != NO_CURSOR)
             .build();
     passEndNanos = loop.getNanoTime();
@@ -294,6 +336,7 @@ final class WriteProgress {
   private void runCallbacks(ShardProgress reply) {
     List<Consumer<ShardProgress>> waiting = List.copyOf(callbacks);
     callbacks.clear();
+    replyNanos = loop.getNanoTime();
     waiting.forEach(callback -> callback.accept(reply));
   }
 

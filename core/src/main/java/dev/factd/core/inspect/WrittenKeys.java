@@ -7,6 +7,7 @@ import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.ProgressQuery;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -56,6 +57,33 @@ final class WrittenKeys {
       return record.hasStaleMark() ? Dependence.DEPENDENT : dependence;
     }
     return dependence.or(record.hasStaleMark() ? Dependence.UNKNOWN : Dependence.UNLOGGED);
+  }
+
+  /**
+   * Whether an evicted task had failed or needed an undefined fact after the write, and no key of
+   * its run has changed since. If those keys are unknown, it must have done so at {@code
+   * startRevision} or later.
+   */
+  boolean isStillSettled(FactAnnotations annotations, long startRevision) {
+    long settledRevision = annotations.getSettledRevision();
+    // A first definition has no revision of its own.
+    if (settledRevision == 0
+        || settledRevision < revision
+        || hashes.contains(annotations.getUndefinedFactHash())) {
+      return false;
+    }
+    if (!annotations.hasRunKeys()) {
+      return settledRevision >= startRevision;
+    }
+    for (long hash : annotations.getRunKeys().getHashesList()) {
+      long version = evidence.getVersion(hash);
+      if (version == 0
+          ? evidence.hasDroppedTombstonesAfter(settledRevision)
+          : version > settledRevision) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Without the write's keys, every key that has been written since counts. */

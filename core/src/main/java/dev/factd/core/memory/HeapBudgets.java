@@ -8,8 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * repeated, and it grows faster than a collection would show. Thread-safe.
  */
 public final class HeapBudgets {
-  /** A queued task takes about a quarter of this, and a failed one about two thirds. */
+  /** A queued task takes about a quarter of this. */
   public static final int HEAP_BYTES_PER_TASK = 1024;
+
+  /** A task that keeps an unsuccessful run takes up to 1.6 KiB, and counts as this many. */
+  public static final int ATTEMPTED_TASK_WEIGHT = 6;
 
   // A write also has copies in messages to the root leader, in its queue, and in the log.
   private static final int REQUEST_DIVISOR = 8;

@@ -196,11 +196,14 @@ final class RunHistory {
     if (record == null || record.hasValue() || !(hasFailedOrLacksInput || record.hasStaleMark())) {
       return;
     }
-    logKeys(task, record, record.getAnnotations().getEvictingLeaderId());
+    logKeys(task, record, record.getAnnotations().getEvictingLeaderId(), 0);
   }
 
-  /** Logs the keys of all runs, since only the record will have them once the task has ended. */
-  void logEvictedRuns(Task task) {
+  /**
+   * Logs the keys of all runs and any {@code settledRevision}, since only the record will have them
+   * once the task has ended.
+   */
+  void logEvictedRuns(Task task, long settledRevision) {
     FactRecord record = term.log().getLatest(task.hash);
     RunReads reads = readsByHash.get(task.hash);
     boolean hasRun =
@@ -209,11 +212,12 @@ final class RunHistory {
             || reads.unlistedDependence() == Dependence.UNKNOWN;
     if (record != null && !record.hasValue() && (hasRun || record.hasStaleMark())) {
       leaderId = leaderId != 0 ? leaderId : term.random().nextLong() | 1;
-      logKeys(task, record, reads.computeRunCoverage() == Dependence.INDEPENDENT ? leaderId : 0);
+      boolean areRunsCovered = reads.computeRunCoverage() == Dependence.INDEPENDENT;
+      logKeys(task, record, areRunsCovered ? leaderId : 0, settledRevision);
     }
   }
 
-  private void logKeys(Task task, FactRecord record, long evictingLeaderId) {
+  private void logKeys(Task task, FactRecord record, long evictingLeaderId, long settledRevision) {
     RunReads reads = readsByHash.get(task.hash);
     FactAnnotations logged = record.getAnnotations();
     FactAnnotations.Builder next =
@@ -235,6 +239,16 @@ final class RunHistory {
         && tryReserveKeys(keyHashes.size() - logged.getRunKeys().getHashesCount())) {
       next.getRunKeysBuilder().addAllHashes(keyHashes.longStream().sorted().boxed().toList());
     }
+    if (next.hasRunKeys() != logged.hasRunKeys()
+        || !next.getRunKeys().equals(logged.getRunKeys())) {
+      next.clearSettledRevision().clearUndefinedFactHash();
+    }
+    if (task.attempt != null
+        && settledRevision > 0
+        && settledRevision >= next.getSettledRevision()) {
+      next.setSettledRevision(settledRevision)
+          .setUndefinedFactHash(task.attempt.failure != null ? 0 : task.attempt.undefinedFactHash);
+    }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());
       task.record = null;
@@ -246,7 +260,7 @@ final class RunHistory {
       return true;
     }
     MemorySize size = MemorySize.ofRecord((long) addedKeyCount * Long.BYTES);
-    if (admission.tryReserve(size, MemoryLevel.NEW_DATA) != null) {
+    if (admission.tryReserve(size, MemoryLevel.RUN_KEYS) != null) {
       return false;
     }
     admission.endStep(size);

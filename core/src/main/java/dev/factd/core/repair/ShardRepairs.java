@@ -84,7 +84,9 @@ public final class ShardRepairs {
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver, budgets);
     publisher = new InputPublisher(term, host, tasks);
-    taskLimiter = new TaskLimiter(term, tasks, workers, finder, budgets, publisher::hasSubscribers);
+    taskLimiter =
+        new TaskLimiter(
+            term, tasks, workers, finder, budgets, subscriber, publisher::hasSubscribers);
     blockedBatches = new BlockedBatches(term, subscriber, resolver, index, runAdmission);
     waits = new InputWaits(term, tasks, subscriber, blockedBatches);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);

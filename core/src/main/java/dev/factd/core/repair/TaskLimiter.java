@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.worker.WorkerPool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashSet;
@@ -36,11 +37,17 @@ final class TaskLimiter {
   /** Evicted facts are retried at this interval, which is also the longest backoff. */
   private static final long EVICTED_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The inputs' causes are refreshed this long before a retry, so that it serves recent waits. */
+  private static final long CAUSE_REFRESH_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_EVICTIONS_PER_TICK = 8192;
+
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final WorkerPool workers;
   private final StaleFinder finder;
   private final HeapBudgets budgets;
+  private final InputSubscriber subscriber;
   // Whether another task waits for the fact, and so needs its task.
   private final LongPredicate hasSubscribers;
   private final CoalescedTask step;
@@ -54,6 +61,7 @@ final class TaskLimiter {
   private final LongArrayList page = new LongArrayList();
   private long cursor;
   private long retryNanos;
+  private boolean needsCauseRefresh;
   // This leader's part of the node's task count.
   private int reportedTaskCount;
 
@@ -63,12 +71,14 @@ final class TaskLimiter {
       WorkerPool workers,
       StaleFinder finder,
       HeapBudgets budgets,
+      InputSubscriber subscriber,
       LongPredicate hasSubscribers) {
     this.term = term;
     this.tasks = tasks;
     this.workers = workers;
     this.finder = finder;
     this.budgets = budgets;
+    this.subscriber = subscriber;
     this.hasSubscribers = hasSubscribers;
     this.step = new CoalescedTask(term.loop(), this::scanPage);
   }
@@ -94,7 +104,8 @@ final class TaskLimiter {
       if (term.store().isCurrent(record, suspectHash)) {
         return true;
       }
-      if (!hasReserve(record.getFunction()) && (isBelow(PASS_LEVEL) || !tryMakeRoom())) {
+      boolean isScan = suspectHash == StaleFinder.UNKNOWN_KEY && level != LOOKUP_LEVEL;
+      if (!hasReserve(record.getFunction()) && !tryMakeRoom(isScan)) {
         return false;
       }
     }
@@ -108,7 +119,7 @@ final class TaskLimiter {
   }
 
   private boolean isBelow(int level) {
-    return reportTaskCount(tasks.getAll().size())
+    return reportTaskCount(tasks.getWeightedCount())
         < budgets.getMaxTaskCount() / LEVEL_DIVISOR * level;
   }
 
@@ -136,9 +147,14 @@ final class TaskLimiter {
    * anyway, since those readers bound their number. Nothing bounds that of cycles and crashing
    * facts.
    */
-  private boolean tryMakeRoom() {
+  private boolean tryMakeRoom(boolean isScan) {
+    // A pass or a scan would replace every FAILED task, and leave a new change none to evict.
+    if (isScan && tasks.getActiveCount() > getReserveSize()) {
+      return false;
+    }
     boolean areCandidatesBounded = true;
-    for (int count = 0; count < MAX_EVICTION_CANDIDATE_COUNT; count++) {
+    int candidateCount = !isScan || hasSpareInactiveTasks() ? MAX_EVICTION_CANDIDATE_COUNT : 0;
+    for (int count = 0; count < candidateCount; count++) {
       Task task = tasks.selectInactiveTask();
       if (task == null) {
         break;
@@ -150,13 +166,21 @@ final class TaskLimiter {
       areCandidatesBounded &=
           !task.isCrashSuspect() && (task.attempt == null || task.attempt.cycleFailure == null);
     }
-    return tasks.getActiveCount() <= getReserveSize()
-        && (areCandidatesBounded || tasks.getAll().size() < budgets.getTaskShare());
+    return !isBelow(PASS_LEVEL)
+        && tasks.getActiveCount() <= getReserveSize()
+        && (areCandidatesBounded || tasks.getWeightedCount() < budgets.getTaskShare());
+  }
+
+  /** A few inactive tasks stay for new changes to evict, since other shards may fill the limit. */
+  private boolean hasSpareInactiveTasks() {
+    return tasks.getAll().size() - tasks.getActiveCount()
+        > getReserveSize() / HeapBudgets.ATTEMPTED_TASK_WEIGHT;
   }
 
   private void evictTask(Task task) {
     if (evictedFunctions.isEmpty()) {
       retryNanos = term.loop().getNanoTime() + EVICTED_RETRY_NANOS;
+      needsCauseRefresh = true;
     }
     evictedFunctions.add(task.function.getName());
     finder.setHasSkippedFacts(true);
@@ -181,7 +205,32 @@ final class TaskLimiter {
     }
   }
 
+  /** A task's weight grows when its run fails, which needs no room. */
+  private void evictExcessTasks() {
+    int keptCount = 0;
+    for (int count = 0;
+        count < MAX_EVICTIONS_PER_TICK
+            && keptCount < MAX_EVICTION_CANDIDATE_COUNT
+            && !isBelow(LOOKUP_LEVEL)
+            && hasSpareInactiveTasks()
+            && !hasMinimumShare();
+        count++) {
+      Task task = tasks.selectInactiveTask();
+      if (task != null && isEvictable(task)) {
+        evictTask(task);
+        keptCount = 0;
+      } else {
+        keptCount++;
+      }
+    }
+  }
+
   void tick(long now) {
+    evictExcessTasks();
+    if (needsCauseRefresh && now - retryNanos >= -CAUSE_REFRESH_LEAD_NANOS) {
+      needsCauseRefresh = false;
+      subscriber.refreshCauses();
+    }
     if (isBelow(IDLE_LEVEL) || now - retryNanos >= 0) {
       skippedFunctions.addAll(evictedFunctions);
     }

@@ -10,6 +10,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
@@ -86,8 +87,10 @@ final class TaskTable implements InputPublisher.Repairs {
   private final Long2IntOpenHashMap waiterCounts = new Long2IntOpenHashMap();
   private final SetMultimap<FunctionState, Task> tasksWithoutWorker =
       Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
+  // Also holds the FAILED tasks whose retry is queued.
   private final ReferenceLinkedOpenHashSet<Task> inactiveTasks = new ReferenceLinkedOpenHashSet<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  private int attemptCount;
 
   TaskTable(
       LeaderTerm term,
@@ -180,7 +183,11 @@ final class TaskTable implements InputPublisher.Repairs {
     tasks.remove(task.hash);
     runs.removeFact(task.hash);
     hintCache.removeHints(task);
-    inactiveTasks.remove(task);
+  }
+
+  /** Returns the number of queued tasks that would take as much heap as these tasks. */
+  int getWeightedCount() {
+    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCount;
   }
 
   int getActiveCount() {
@@ -199,8 +206,18 @@ final class TaskTable implements InputPublisher.Repairs {
 
   /** Ends an inactive task whose fact stays stale. */
   void evictTask(Task task) {
-    runs.logEvictedRuns(task);
+    runs.logEvictedRuns(task, findSettledRevision(task));
     remove(task);
+  }
+
+  /** Returns a revision at which the task had failed or needed an undefined fact, or 0. */
+  private long findSettledRevision(Task task) {
+    long revision = term.evidence().getRevision();
+    Attempt attempt = task.attempt;
+    if (attempt == null || !term.store().getSegments().isCurrent(attempt.closure)) {
+      return 0;
+    }
+    return attempt.causeInput == null && attempt.failure != null ? revision : attempt.causeRevision;
   }
 
   void setHints(Task task, List<InputRef> hints) {
@@ -234,11 +251,6 @@ final class TaskTable implements InputPublisher.Repairs {
     if (task.isActive != isActive) {
       task.isActive = isActive;
       causes.addActiveCount(task.cause, isActive ? 1 : -1);
-      if (isActive) {
-        inactiveTasks.remove(task);
-      } else if (task.state != Task.State.DONE) {
-        inactiveTasks.add(task);
-      }
       // No hold helps a task that has failed, or lacks a worker or an input.
       if (!isActive && task.history != null && task.history.missCount > 0) {
         listener.onMissesCleared(task);
@@ -247,6 +259,11 @@ final class TaskTable implements InputPublisher.Repairs {
       if (task.state != Task.State.DONE) {
         listener.onStatusChange(task.hash);
       }
+    }
+    if (task.state != Task.State.DONE && (!isActive || (task.isQueued() && task.isRetry()))) {
+      inactiveTasks.add(task);
+    } else if (!inactiveTasks.isEmpty()) {
+      inactiveTasks.remove(task);
     }
   }
 
@@ -374,6 +391,7 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.batchKeys = null;
     attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
     attempt.areInputsOmitted = false;
+    attemptCount += task.attempt == null ? 1 : 0;
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);
@@ -439,6 +457,7 @@ final class TaskTable implements InputPublisher.Repairs {
       index.indexFact(task.hash, task.attempt.closure, null);
       setFailure(task, null);
       task.attempt = null;
+      attemptCount--;
     }
   }
 

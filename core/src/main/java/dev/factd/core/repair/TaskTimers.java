@@ -7,15 +7,23 @@ import java.util.PriorityQueue;
 final class TaskTimers {
   private record Timer(long dueNanos, Task task, int generation, Runnable action) {}
 
+  private static final int MIN_PURGE_SIZE = 4096;
+
   private final EventLoop loop;
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
+  private int purgeSize = MIN_PURGE_SIZE;
 
   TaskTimers(EventLoop loop) {
     this.loop = loop;
   }
 
   void addTimer(Task task, long delayNanos, Runnable action) {
+    // An obsolete timer keeps its task in memory, although no limit counts that task any more.
+    if (timers.size() >= purgeSize) {
+      timers.removeIf(timer -> timer.generation() != timer.task().generation);
+      purgeSize = Math.max(MIN_PURGE_SIZE, 2 * timers.size());
+    }
     timers.add(new Timer(loop.getNanoTime() + delayNanos, task, task.generation, action));
   }
 

@@ -9,20 +9,18 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More facts are FAILED or blocked than a node may have tasks. */
 class TaskEvictionTest {
@@ -155,46 +153,60 @@ class TaskEvictionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a task has a failure, so an evicted fact is STALE until it runs again",
-      withExceptions = OpenBugException.class)
-  void waitEndsAfterMoreDependentsHaveFailedThanTheLimit() {
-    try (TestCluster context = new TestCluster(1)) {
+  @SeededTest
+  void waitEndsAfterMoreDependentsHaveFailedThanTheLimit(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
       commitQuotes(context, 2 * MAX_TASK_COUNT);
 
-      RepairProgress progress = waitForPut(context, "rate", INVALID_VALUE);
-
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(waitForPut(context, "rate", INVALID_VALUE))
+          .isEqualTo(DONE.toBuilder().setFailedCount(2 * MAX_TASK_COUNT).build());
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An evicted fact with unknown keys counts as a stale dependent of every write",
-      withExceptions = OpenBugException.class)
-  void evictedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry() {
-    try (TestCluster context = new TestCluster(1)) {
-      List<Program.Step> steps = new ArrayList<>();
-      IntStream.range(0, 300)
-          .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
-      steps.addAll(QUOTE.steps());
-      context.defineFact("cost", new Program(FUNCTION, steps, 1_000, 0));
-      List<String> keys =
-          defineFacts(
-              context, 4 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
-      context.startWorker();
-      keys.forEach(context::waitUntilValid);
-      limitTasks(context);
-      context.putEvidence("rate", INVALID_VALUE);
-      context.runFor(5_000);
+  @SeededTest
+  void evictedFactsDoNotCountAsFailedAfterTheirInputIsCorrected(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = commitQuotes(context, 4 * MAX_TASK_COUNT);
+      long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+      assertThat(waitForRepairs(context, revision, 5_000).getFailedCount()).isEqualTo(keys.size());
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(1_000);
 
-      assertBugIsFixed(
-          () ->
-              assertThat(
-                      waitForRepairs(
-                          context, context.putEvidence("other", 1).getRevision(), 35_000))
-                  .isEqualTo(DONE));
+      context.putEvidence("rate", 2);
+
+      RepairProgress progress = waitForRepairs(context, revision, 1_000);
+      assertThat(progress.getFailedCount()).isZero();
+      assertThat(progress.getStaleCount()).isEqualTo(keys.size());
+    }
+  }
+
+  /** The records of these facts do not have the keys of their runs. */
+  @SeededTest
+  void evictedFactsBehindAWideInputDoNotCountAsFailedInAWaitAfterItsCorrection(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = commitReadersOfWideInput(context);
+      long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+      assertThat(waitForRepairs(context, revision, 5_000).getIsDone()).isTrue();
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(2_000);
+
+      context.putEvidence("rate", 2);
+
+      RepairProgress progress = waitForRepairs(context, revision, 1_000);
+      assertThat(progress.getFailedCount()).isZero();
+      assertThat(progress.getStaleCount()).isEqualTo(keys.size() + 1);
+    }
+  }
+
+  @SeededTest
+  void evictedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys = commitReadersOfWideInput(context);
+      assertThat(waitForPut(context, "rate", INVALID_VALUE))
+          .isEqualTo(DONE.toBuilder().setFailedCount(keys.size() + 1).build());
+
+      assertThat(waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 35_000))
+          .isEqualTo(DONE);
 
       assertThat(waitForRepairs(context, context.putEvidence("rate", 2).getRevision(), 35_000))
           .isEqualTo(DONE);
@@ -202,29 +214,55 @@ class TaskEvictionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A failed task exceeds its share of the heap",
-      withExceptions = OpenBugException.class)
-  void failedTasksAreEvictedAlthoughAsManyQueuedOnesFit() {
-    try (TestCluster context = new TestCluster(1)) {
+  @SeededTest
+  void failedTasksAreEvictedAlthoughAsManyQueuedOnesFit(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
       List<String> keys = commitQuotes(context, MAX_TASK_COUNT * 3 / 4);
 
       context.putEvidence("rate", INVALID_VALUE);
       context.runFor(3_000);
 
       assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
-      assertBugIsFixed(
-          () ->
-              assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3));
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3);
+    }
+  }
+
+  @Test
+  void heapShortageDoesNotMakeEvictedFactsDelayAnUnrelatedWait() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", 1);
+      context.putEvidence("other", 1);
+      commitQuotes(context, 4 * MAX_TASK_COUNT);
+      long heapBytes = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
+      MemoryLimit heap =
+          MemoryLimit.newBuilder().setLimitBytes(heapBytes).setUsedBytes(heapBytes * 78 / 100).build();
+      context.cluster.getNode(1).setMemoryModel(_ -> List.of(heap));
+      context.runFor(500);
+      assertThat(waitForPut(context, "rate", INVALID_VALUE).getIsDone()).isTrue();
+
+      assertThat(waitForPut(context, "other", 2)).isEqualTo(DONE);
+    }
+  }
+
+  /** The worker needs 12 s to run each fact once. */
+  @Test
+  void retriesDoNotDelayTheFirstFailureOfFactsWithoutATask() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys =
+          defineFacts(context, 2_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
+      context.startWorker();
+      context.runFor(20_000);
+      setHeapBytes(context, 16 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+
+      long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+
+      assertThat(waitForRepairs(context, revision, 25_000))
+          .isEqualTo(DONE.toBuilder().setFailedCount(keys.size()).build());
     }
   }
 
   /** The worker needs 12 s to retry the failed facts. */
   @Test
-  @ExpectedToFail(
-      value = "A pass replaces every failed task with a queued one",
-      withExceptions = OpenBugException.class)
   void retriesOfEvictedFactsDoNotDelayOtherFactsOfTheFunction() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> healthyKeys = IntStream.range(0, 4).mapToObj(index -> "fee/" + index).toList();
@@ -240,12 +278,26 @@ class TaskEvictionTest {
         context.putEvidence("vat", vat);
         context.runFor(2_000);
 
-        assertBugIsFixed(
-            () ->
-                assertThat(healthyKeys)
-                    .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID));
+        assertThat(healthyKeys)
+            .as("after write %s", vat)
+            .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
       }
     }
+  }
+
+  private static List<String> commitReadersOfWideInput(TestCluster context) {
+    List<Program.Step> steps = new ArrayList<>();
+    IntStream.range(0, 300)
+        .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
+    steps.addAll(QUOTE.steps());
+    context.defineFact("cost", new Program(FUNCTION, steps, 1_000, 0));
+    List<String> keys =
+        defineFacts(
+            context, 4 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
+    context.startWorker();
+    keys.forEach(context::waitUntilValid);
+    limitTasks(context);
+    return keys;
   }
 
   private static List<String> commitQuotes(TestCluster context, int count) {

@@ -111,6 +111,17 @@ public final class InputSubscriber {
     }
   }
 
+  /** Asks whether each such input still has its status at the present revision. */
+  public void refreshCauses() {
+    for (Source source : sources.values()) {
+      for (RequestedInput input : source.inputs.values()) {
+        if (input.failure != null || input.getUndefinedFactHash() != 0) {
+          requestCauseRevision(input, term.evidence().getRevision());
+        }
+      }
+    }
+  }
+
   private Source getSource(int shard) {
     Source source = sources.get(shard);
     if (source == null) {
