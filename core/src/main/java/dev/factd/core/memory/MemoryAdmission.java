@@ -25,7 +25,7 @@ public final class MemoryAdmission {
 
   /**
    * {@code isTemporary} if the step fits unless unreported steps or unconfirmed bytes take the
-   * memory.
+   * memory, or if a compaction may make it fit.
    */
   public record Refusal(String reason, boolean isTemporary) {}
 
@@ -107,7 +107,10 @@ public final class MemoryAdmission {
       // Every other node may have admitted as much as this one.
       long unreportedBytes = nodeCount * MemoryLevel.selectBytes(unreportedSize, kind);
       if (headroom.byteCount() == 0 || byteCount > headroom.byteCount()) {
-        return refuse(headroom, level, false);
+        if (!level.awaitsCompaction(headroom.limit())) {
+          return refuse(headroom, level, false);
+        }
+        refusal = refuse(headroom, level, true);
       } else if (byteCount > 0 && byteCount + unreportedBytes > headroom.safeByteCount()) {
         refusal = refuse(headroom, level, true);
       }

@@ -42,6 +42,11 @@ public enum MemoryLevel {
     return addedBytes <= MAX_VARIATION_BYTES ? VARIATION : GROWTH;
   }
 
+  /** Whether a step is delayed, not refused for good. A refused result would add a withdrawal. */
+  boolean awaitsCompaction(MemoryLimit limit) {
+    return limit.getIsCompacting() && (this == GROWTH || this == VARIATION);
+  }
+
   /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
   long getHeadroomBytes(MemoryLimit limit) {
     // Values may use the memory that is expected, which is partly meant for them.

@@ -13,7 +13,8 @@ import java.util.Objects;
 final class MemoryForecast {
   private static final int COMMIT_SAMPLE_SIZE = 32;
   private static final int SPLIT_SAMPLE_SIZE = 256;
-  private static final int EPOCH_GROWTH_BYTES = 36;
+  private static final int EPOCH_GROWTH_BYTES = 30;
+  private static final int EPOCH_GROWTH_BYTES_PER_KEY = 7;
   private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
   private MemoryForecast() {}
@@ -41,16 +42,18 @@ final class MemoryForecast {
    */
   static MemorySize estimateEpochGrowth(FactStore store) {
     List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
-    long growingCount =
+    long sampleBytes =
         sample.stream()
             .filter(
                 record -> record.isCommitted() && record.getValidatedRevision() < MIN_8_BYTE_VARINT)
-            .count();
+            .mapToLong(
+                record ->
+                    EPOCH_GROWTH_BYTES
+                        + (long) EPOCH_GROWTH_BYTES_PER_KEY
+                            * record.getListedClosure().getEntryCount())
+            .sum();
     return MemorySize.ofOffHeap(
-        EPOCH_GROWTH_BYTES
-            * growingCount
-            * store.getTable().getSize()
-            / Math.max(1, sample.size()));
+        sampleBytes * store.getTable().getSize() / Math.max(1, sample.size()));
   }
 
   /** Returns the memory of a replica once all its facts have a commit. */

@@ -26,12 +26,16 @@ final class MemoryReporter {
   // The growth after a recovery may take one part in this many of a limit, above the levels that
   // count expected bytes.
   private static final int EPOCH_ALLOWANCE_DIVISOR = 20;
+  // Only a later garbage collection frees the memory that a compaction has released.
+  private static final int COMPACTION_REPORT_COUNT = 100;
 
   final MemoryReports reports = new MemoryReports();
   final MemoryAdmission admission = new MemoryAdmission();
   private final Member member;
   private final Environment environment;
   private final FailureDetector failureDetector;
+  // The heartbeat intervals for which the reports still say that a compaction runs.
+  private int compactingIntervalCount;
 
   MemoryReporter(Member member, Environment environment, FailureDetector failureDetector) {
     this.member = member;
@@ -42,7 +46,12 @@ final class MemoryReporter {
   /** Call once in each heartbeat interval. */
   void tick() {
     member.getEvidence().compact(COMPACTION_STEP_SIZE);
-    member.shards.getReplicas().forEach(replica -> replica.compact(COMPACTION_STEP_SIZE));
+    compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
+    for (ShardReplica replica : member.shards.getReplicas()) {
+      if (replica.compact(COMPACTION_STEP_SIZE)) {
+        compactingIntervalCount = COMPACTION_REPORT_COUNT;
+      }
+    }
     Set<Integer> nodeIds = Set.copyOf(Layouts.listNodeIds(member.getLayout()));
     reports.retainNodes(
         id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
@@ -84,6 +93,8 @@ final class MemoryReporter {
               - limit.getLimitBytes() / EPOCH_ALLOWANCE_DIVISOR;
       report.addLimits(
           limit.toBuilder()
+              .setIsCompacting(
+                  compactingIntervalCount > 0 && limit.getKind() != MemoryLimit.Kind.KIND_HEAP)
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
                       + Math.max(0, epochBytes)));

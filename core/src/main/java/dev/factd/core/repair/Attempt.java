@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   Closure closure;
 
+  /** The keys of {@link #closure} that need postings, because the fact's commit lacks them. */
+  Closure indexedClosure = Closure.EMPTY;
+
   /** Input facts that the run asked for while they were not VALID. */
   LongSet requiredInputs = LongSets.EMPTY_SET;
 

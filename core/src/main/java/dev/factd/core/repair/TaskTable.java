@@ -381,11 +381,14 @@ final class TaskTable implements InputPublisher.Repairs {
   Attempt recordAttempt(Task task, Computation computation, LongSet requiredInputs) {
     computation.addTo(closureBuilder);
     Closure closure = closureBuilder.takeClosure();
-    index.indexFact(task.hash, task.attempt == null ? null : task.attempt.closure, closure);
+    FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);
     Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
+    Closure indexedClosure = omitCommittedKeys(closure, record);
+    index.indexFact(task.hash, attempt.indexedClosure, indexedClosure);
+    attempt.indexedClosure = indexedClosure;
     attempt.closure = closure;
     attempt.requiredInputs = requiredInputs;
-    attempt.firstRevision = computeFirstRevision(task, computation);
+    attempt.firstRevision = computeFirstRevision(record, computation);
     attempt.undefinedFactHash = 0;
     attempt.isBatchRead = false;
     attempt.batchKeys = null;
@@ -398,8 +401,24 @@ final class TaskTable implements InputPublisher.Repairs {
     return attempt;
   }
 
-  private long computeFirstRevision(Task task, Computation computation) {
-    FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);
+  /** Returns {@code closure} without the entries that the commit of {@code record} has too. */
+  private Closure omitCommittedKeys(Closure closure, @Nullable FactRecord record) {
+    if (record == null || !record.isCommitted()) {
+      return closure;
+    }
+    Closure committed = closureBuilder.expandClosure(record);
+    for (int position = 0; position < closure.getEntryCount(); position++) {
+      if (committed.findEntry(closure.getHash(position)) < 0) {
+        closureBuilder.addEntry(closure.getHash(position), 0);
+      }
+    }
+    for (int position = 0; position < closure.getSegmentCount(); position++) {
+      closureBuilder.addSegment(closure.getSegmentId(position));
+    }
+    return closureBuilder.getSize() == 0 ? Closure.EMPTY : closureBuilder.takeClosure();
+  }
+
+  private long computeFirstRevision(@Nullable FactRecord record, Computation computation) {
     long revision =
         Longs.max(
             computation.getNewestRevision(),
@@ -438,7 +457,7 @@ final class TaskTable implements InputPublisher.Repairs {
   /** Adds the task's attempt, if it has one, to an index that has been cleared. */
   void indexAttempt(Task task) {
     if (task.attempt != null) {
-      index.indexFact(task.hash, null, task.attempt.closure);
+      index.indexFact(task.hash, null, task.attempt.indexedClosure);
     }
   }
 
@@ -454,7 +473,7 @@ final class TaskTable implements InputPublisher.Repairs {
 
   private void dropAttempt(Task task) {
     if (task.attempt != null) {
-      index.indexFact(task.hash, task.attempt.closure, null);
+      index.indexFact(task.hash, task.attempt.indexedClosure, null);
       setFailure(task, null);
       task.attempt = null;
       attemptCount--;

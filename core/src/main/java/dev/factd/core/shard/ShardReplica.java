@@ -178,11 +178,13 @@ public final class ShardReplica implements StateMachine {
     return store.getMemorySize().plus(MemorySize.ofOffHeap(indexBytes));
   }
 
-  /** See {@link dev.factd.core.table.RecordTable#compact}. */
-  public void compact(int count) {
-    if (store.needsCompaction()) {
+  /** Returns whether there is work. See {@link dev.factd.core.table.RecordTable#compact}. */
+  public boolean compact(int count) {
+    boolean needsCompaction = store.needsCompaction();
+    if (needsCompaction) {
       loop.execute(() -> store.compact(count));
     }
+    return needsCompaction;
   }
 
   /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */

@@ -1,7 +1,6 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +14,9 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 1 nears its memory limit. It neither receives the requests nor leads a group. */
 class MemoryLimitsTest {
@@ -72,15 +69,8 @@ class MemoryLimitsTest {
       context.defineQuote();
       ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
       setUsedPercent(context, 95);
-      WorkRequest.Builder request =
-          worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_COMMIT).toBuilder();
-      request
-          .getResultsBuilder(0)
-          .getResultsBuilder(0)
-          .setValue(ByteString.copyFromUtf8("0".repeat(10_000)));
 
-      assertThat(context.waitFor(worker.sendResult(request.build())))
-          .isEqualTo(Outcome.OUTCOME_LIMIT_EXCEEDED);
+      assertThat(sendLargeResult(context, worker)).isEqualTo(Outcome.OUTCOME_LIMIT_EXCEEDED);
 
       assertThat(context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED).getMessage())
           .contains("lacks the memory");
@@ -109,6 +99,25 @@ class MemoryLimitsTest {
     }
   }
 
+  /** 1,000 facts grow by 36 KB with one key each, and by 170 KB with 20. */
+  @Test
+  void growthAfterARecoveryCountsEachKeyOfACommit() {
+    try (TestCluster context = new TestCluster(1)) {
+      Key[] inputs =
+          IntStream.range(0, 20)
+              .mapToObj(index -> Key.ofEvidence("rate/" + index))
+              .toArray(Key[]::new);
+      IntStream.range(0, 1_000).forEach(index -> context.defineFact("quote/" + index, inputs));
+      context.startWorker();
+      context.runFor(20_000);
+
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 700_000));
+      context.runFor(500);
+
+      assertThatThrownBy(() -> context.putEvidence("fee", 1)).hasMessageContaining("75%");
+    }
+  }
+
   @SeededTest
   void failureThatDoesNotFitIsRepeatedLater(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
@@ -132,9 +141,6 @@ class MemoryLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An attempt is indexed without regard to the postings of the fact's commit",
-      withExceptions = OpenBugException.class)
   void failedRunsAddNoPostingsForTheKeysOfTheirCommits() {
     try (TestCluster context = new TestCluster(1)) {
       Program program =
@@ -154,8 +160,39 @@ class MemoryLimitsTest {
       context.runFor(5_000);
 
       context.waitForStatus(keys.getLast(), FactStatus.FACT_STATUS_FAILED);
-      assertBugIsFixed(() -> assertThat(measureIndexBytes(context)).isEqualTo(indexBytes));
+      assertThat(measureIndexBytes(context)).isEqualTo(indexBytes);
     }
+  }
+
+  @Test
+  void resultIsDelayedDuringACompactionAndFailsIfTheShortageOutlastsIt() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      List<String> keys = IntStream.range(0, 10_000).mapToObj(index -> "fee/" + index).toList();
+      keys.forEach(key -> context.defineFact(key, new Program("missing", List.of(), 10, 0)));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      keys.forEach(context::deleteFact);
+      setUsedPercent(context, 95);
+
+      assertThat(sendLargeResult(context, worker)).isEqualTo(Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      assertThat(context.lookupFact(0, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+
+      worker.close();
+      context.runFor(12_000);
+      assertThat(sendLargeResult(context, new ManualWorker(context, SHARD_LEADER)))
+          .isEqualTo(Outcome.OUTCOME_LIMIT_EXCEEDED);
+    }
+  }
+
+  private static Outcome sendLargeResult(TestCluster context, ManualWorker worker) {
+    WorkRequest.Builder request =
+        worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_COMMIT).toBuilder();
+    request
+        .getResultsBuilder(0)
+        .getResultsBuilder(0)
+        .setValue(ByteString.copyFromUtf8("0".repeat(10_000)));
+    return context.waitFor(worker.sendResult(request.build()));
   }
 
   /** Only the leader has an index. */

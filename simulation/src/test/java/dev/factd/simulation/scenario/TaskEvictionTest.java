@@ -235,7 +235,10 @@ class TaskEvictionTest {
       commitQuotes(context, 4 * MAX_TASK_COUNT);
       long heapBytes = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
       MemoryLimit heap =
-          MemoryLimit.newBuilder().setLimitBytes(heapBytes).setUsedBytes(heapBytes * 78 / 100).build();
+          MemoryLimit.newBuilder()
+              .setLimitBytes(heapBytes)
+              .setUsedBytes(heapBytes * 78 / 100)
+              .build();
       context.cluster.getNode(1).setMemoryModel(_ -> List.of(heap));
       context.runFor(500);
       assertThat(waitForPut(context, "rate", INVALID_VALUE).getIsDone()).isTrue();
