@@ -12,6 +12,8 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -44,6 +46,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
   private final CallOptions options =
       CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
+  private @Nullable Channel channel;
   private @Nullable ClientCall<Q, R> outbound;
   private boolean needsRequest = true;
   private boolean needsResponse = true;
@@ -68,6 +71,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
   void start(Channel channel, Metadata headers) {
     runStep(
         () -> {
+          this.channel = channel;
           outbound = channel.newCall(inbound.getMethodDescriptor(), options);
           outbound.start(new ResponseListener(), headers);
         });
@@ -83,17 +87,35 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       return;
     }
     isClosed = true;
-    unaryByteCount.addAndGet(-countedBytes);
     if (outbound != null) {
       outbound.cancel("the relayed call has ended", null);
       // Once the connection is lost, gRPC releases unread responses only by delivering them.
       outbound.request(Integer.MAX_VALUE);
     }
+    releaseBytes(status);
     Throwable cause = status.getCause();
     String description =
         ("relayed to node " + targetId + ": " + status.getDescription())
             + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
     inbound.close(status.isOk() ? status : status.withDescription(description), trailers);
+  }
+
+  /**
+   * The transport keeps an abandoned request until it has written the stream's reset, which a
+   * blocked socket delays. A later call on the channel ends only after that, or with the
+   * connection.
+   */
+  private void releaseBytes(Status status) {
+    boolean isAbandoned =
+        status.getCode() == Status.Code.CANCELLED
+            || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+    if (isAbandoned && channel != null && countedBytes > MAX_EXEMPT_BYTES) {
+      HealthGrpc.newFutureStub(channel)
+          .check(HealthCheckRequest.getDefaultInstance())
+          .addListener(() -> unaryByteCount.addAndGet(-countedBytes), loop);
+    } else {
+      unaryByteCount.addAndGet(-countedBytes);
+    }
   }
 
   private static Metadata selectRelayedHeaders(Metadata targetHeaders) {

@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -641,6 +642,43 @@ final class GrpcServerTest {
       call.get();
     }
     assertThat(relayed.write(large).get()).isEqualTo(WriteResponse.getDefaultInstance());
+  }
+
+  @Test
+  void relayCountsExpiredRequestsUntilTheirTargetReadsAgain() throws Exception {
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    CompletableFuture<WriteResponse> resumption = new CompletableFuture<>();
+    // This blocks the target's I/O thread.
+    writeHandler =
+        _ -> {
+          pause.complete(null);
+          return CompletableFuture.completedFuture(resumption.join());
+        };
+    Channel relay = startRelay();
+    var relayed = FactdGrpc.newBlockingV2Stub(relay);
+    WriteRequest.Builder builder = WriteRequest.newBuilder();
+    builder.addChangesBuilder().getPutBuilder().setValue(ByteString.copyFrom(new byte[8 << 20]));
+    WriteRequest large = builder.build();
+    try {
+      var _ = FactdGrpc.newFutureStub(relay).write(WriteRequest.getDefaultInstance());
+      pause.get();
+
+      assertThat(
+              Stream.generate(
+                      () ->
+                          catchThrowable(
+                              () -> relayed.withDeadlineAfter(Duration.ofMillis(300)).write(large)))
+                  .limit(30)
+                  .anyMatch(error -> error.getMessage().contains("unanswered relayed requests")))
+          .isTrue();
+    } finally {
+      resumption.complete(WriteResponse.getDefaultInstance());
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(() -> relayed.write(large), WriteResponse.getDefaultInstance()::equals);
   }
 
   @Test
