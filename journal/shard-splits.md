@@ -67,7 +67,7 @@ still has. The simulation has no recovery epochs, so only `RecoveryTest` and uni
 5,000 simulation seeds with splits pass. On real processes, a cluster grew from 3 nodes and 9 shards to 24 nodes and 72 shards on one machine, with 9 replicas and 3 preferred leaders on each, while the 0.3.0 SDK ran storms, scans, a worker and a
 consumer on 20,000 facts, with no wrong value, missing fact or missing notice.
 
-[docs/scaling.md](../docs/scaling.md#growth-from-3-to-24-servers) has the growth on separate machines. The pause for a large shard was not measured.
+The pause for a large shard was not measured.
 Not tested: a recovery flag that loses entries of a running split. The parent then freezes by the layout, and the child copies what is left.
 
 ## Losses that were silent

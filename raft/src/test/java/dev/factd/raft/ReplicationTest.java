@@ -73,16 +73,26 @@ class ReplicationTest {
 
   @Test
   void appliesBurstLargerThanEveryQueueWithoutGap() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3)) {
+    repeatAfterStall(
+        HostStallMonitor.MIN_STALL_TIME,
+        this::commitBurst,
+        termCount -> assertThat(termCount).as("the terms that the burst has needed").isOne());
+  }
+
+  /** Returns the number of terms in which the values were appended. */
+  private int commitBurst() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
       cluster.startVoters();
       List<String> values = IntStream.range(0, 50_000).mapToObj(Integer::toString).toList();
       // A host stall may end the term. Its successor appends the values that were not committed.
-      boolean isCommitted = false;
-      while (!isCommitted) {
-        isCommitted = appendMissingValues(cluster, values);
+      int termCount = 1;
+      while (!appendMissingValues(cluster, values)) {
+        termCount++;
       }
       cluster.committedValues.addAll(values);
       cluster.waitForConvergence();
+      return termCount;
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
@@ -195,29 +196,28 @@ final class RestorePhase {
   }
 
   private void checkSubscriptionIsRefused() {
+    AtomicBoolean hasRefusal = new AtomicBoolean();
     transport.retryCall(
         api ->
             api.subscribe(Workload.AUDIT_SUBSCRIPTION)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(RestorePhase::matchRefusal),
+                .exceptionallyCompose(error -> matchRefusal(error, hasRefusal.get())),
         isRefused ->
             P4_NOTICE_IS_DELIVERED.check(
                 isRefused, () -> "a subscription continues after the restore"));
     convergence.waitForCalls();
+    hasRefusal.set(true);
   }
 
-  /** A late attempt that overlaps the subscription's delete may expire, which permits a retry. */
-  private static CompletableFuture<Boolean> matchRefusal(Throwable error) {
+  /** Only a late attempt may expire: it can overlap the delete that follows the first refusal. */
+  private static CompletableFuture<Boolean> matchRefusal(Throwable error, boolean isLate) {
     ErrorCode code =
         Throwables.getRootCause(error) instanceof RequestException exception
             ? exception.getDetail().getCode()
             : ErrorCode.ERROR_CODE_UNSPECIFIED;
-    return switch (code) {
-      case ERROR_CODE_RESYNCHRONIZATION_REQUIRED -> CompletableFuture.completedFuture(true);
-      case ERROR_CODE_REQUEST_EXPIRED ->
-          CompletableFuture.failedFuture(
-              new RequestException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the request has expired"));
-      default -> CompletableFuture.failedFuture(error);
-    };
+    return code == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED
+            || (isLate && code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED)
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.failedFuture(error);
   }
 }

@@ -26,14 +26,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
   private static final int MAX_TASK_COUNT = 256;
   private static final int VALUE_BYTES = 100_000;
 
-  @Test
-  void staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem() {
+  /** A lookup may queue a repair, so one case leaves all facts but the last to the scan. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4 * MAX_TASK_COUNT})
+  void staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem(int lookupCount) {
     try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
       context.putEvidence("rate", 1);
       List<String> keys = defineQuotes(context, 4 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
@@ -46,7 +50,8 @@ class HeapBudgetTest {
       assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
       assertThat(getLeaderStatus(context).getIsScanning()).isTrue();
       assertThat(context.getStatus(0).getTombstoneCount()).isZero();
-      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_STALE);
+      assertThat(keys.subList(keys.size() - lookupCount, keys.size()))
+          .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_STALE);
 
       context.startWorker();
       context.runFor(5_000);

@@ -29,7 +29,7 @@ class DroppedNodeTest {
   void clientThatHasSeenTheRecoveryRefusesTheirAnswers() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
-      assertThat(readRateWithNewClient(cluster, TIMEOUT)).isEqualTo(encodeNumber(1));
+      assertThat(readRateWithNewClient(cluster)).isEqualTo(encodeNumber(1));
 
       FactdClient view = cluster.getClient().withTimeout(Duration.ofSeconds(1));
       for (Runnable call :
@@ -54,7 +54,7 @@ class DroppedNodeTest {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       recoverWithoutPausedNodes(cluster);
 
-      Throwable error = catchThrowable(() -> readRateWithNewClient(cluster, TIMEOUT));
+      Throwable error = catchThrowable(() -> readRateWithNewClient(cluster));
       assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
       assertThat(error).isInstanceOf(RetryableException.class);
     }
@@ -82,7 +82,7 @@ class DroppedNodeTest {
                   .anyMatch(
                       status ->
                           status.getRoot().getRecoveryDetail().contains("1 of the nodes [3]")));
-      assertThat(catchThrowable(() -> readRateWithNewClient(cluster, Duration.ofSeconds(3))))
+      assertThat(catchThrowable(() -> readRateWithNewClient(cluster)))
           .isInstanceOf(RetryableException.class);
 
       nodes.get(3).restart();
@@ -110,9 +110,9 @@ class DroppedNodeTest {
     }
   }
 
-  private static ByteString readRateWithNewClient(TestCluster cluster, Duration timeout) {
+  private static ByteString readRateWithNewClient(TestCluster cluster) {
     ClientOptions options = ClientOptions.of(cluster.getProcesses().getNode(1).getEndpoint());
-    try (FactdClient client = FactdClient.connect(options.withTimeout(timeout))) {
+    try (FactdClient client = FactdClient.connect(options.withTimeout(TIMEOUT))) {
       return client.get("rate").getValue();
     }
   }
