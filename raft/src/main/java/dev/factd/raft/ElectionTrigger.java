@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -20,9 +21,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * thread.
  */
 final class ElectionTrigger {
-  static final int TICK_MILLIS = 50;
+  /** The timeout at the shortest {@link TickInterval}. */
   static final int TIMEOUT_MILLIS = 1_000;
-  private static final int TIMEOUT_TICKS = TIMEOUT_MILLIS / TICK_MILLIS;
+
+  static final int HEARTBEATS_PER_TIMEOUT = 5;
+  private static final int TIMEOUT_TICKS = TIMEOUT_MILLIS / TickInterval.MIN_MILLIS;
 
   /**
    * The timeout is at least this many round trips. A leader has one heartbeat outstanding and
@@ -65,6 +68,7 @@ final class ElectionTrigger {
   private final Set<Integer> endedNodeIds = new HashSet<>();
 
   private int leaderId = NO_LEADER;
+  private int tickMillis = TickInterval.MIN_MILLIS;
   private int roundTripTicks;
   private int timeoutTicks = TIMEOUT_TICKS;
   private int remainingTicks;
@@ -108,7 +112,13 @@ final class ElectionTrigger {
     remainingSuspensionTicks = SUSPENSION_TICKS;
   }
 
-  void onTick() {
+  void onTick(int newTickMillis) {
+    if (tickMillis != newTickMillis) {
+      tickMillis = newTickMillis;
+      node.setHeartbeatInterval(TIMEOUT_TICKS * tickMillis / HEARTBEATS_PER_TIMEOUT);
+      node.setContactTimeout(timeoutTicks * tickMillis);
+      resetTimers();
+    }
     updateTimeout();
     remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
     if (node.getNodeState() == State.STATE_LEADER) {
@@ -198,7 +208,7 @@ final class ElectionTrigger {
   /** Adapts the timeout to the longest round trip to a voter. */
   private void updateTimeout() {
     int ticks =
-        channel.getRoundTripMillis(node.readState().membership().listAllVoters()) / TICK_MILLIS;
+        channel.getRoundTripMillis(node.readState().membership().listAllVoters()) / tickMillis;
     // An estimate that alternates between two values must not keep restarting the timers.
     if (ticks > roundTripTicks || 2 * ticks <= roundTripTicks) {
       roundTripTicks = ticks;
@@ -206,14 +216,14 @@ final class ElectionTrigger {
     int newTimeoutTicks = Math.max(TIMEOUT_TICKS, ROUND_TRIPS_PER_TIMEOUT * roundTripTicks);
     if (timeoutTicks != newTimeoutTicks) {
       timeoutTicks = newTimeoutTicks;
-      node.setContactTimeout(timeoutTicks * TICK_MILLIS);
+      node.setContactTimeout(timeoutTicks * tickMillis);
       resetTimers();
     }
   }
 
   private void resetTimers() {
     remainingTicks = Math.min(remainingTicks, timeoutTicks + backoffTicks);
-    node.setElectionTimers((timeoutTicks + backoffTicks) * TICK_MILLIS);
+    node.setElectionTimers((timeoutTicks + backoffTicks) * tickMillis);
   }
 
   /**
@@ -230,15 +240,22 @@ final class ElectionTrigger {
     } else if (mayCampaign()) {
       thread.schedule(
           cancelOnContact(node::restartElection),
-          RESTART_DELAY_MILLIS + (long) backoffTicks * TICK_MILLIS);
+          RESTART_DELAY_MILLIS + (long) backoffTicks * tickMillis);
     }
   }
 
-  /** Both rivals get the same order, because equal logs have the same voters. */
+  /**
+   * Both rivals must get the same order. Their campaign orders can differ, because those depend on
+   * the layout that each node has, or had when it opened its replica.
+   */
   private boolean hasPriorityOver(int rivalId, LogPosition rivalLastEntry) {
     int logOrder = node.readState().lastEntry().compareTo(rivalLastEntry);
-    List<Integer> voters = listVotersInCampaignOrder(NO_LEADER);
-    return logOrder == 0 ? voters.indexOf(nodeId) < voters.indexOf(rivalId) : logOrder > 0;
+    return logOrder == 0 ? computePriority(nodeId) > computePriority(rivalId) : logOrder > 0;
+  }
+
+  /** A hash without collisions, so that no node wins the ties of all its groups. */
+  private long computePriority(int voterId) {
+    return new SplittableRandom((long) definition.groupId() << Integer.SIZE | voterId).nextLong();
   }
 
   void onProcessEnded(int endedNodeId) {

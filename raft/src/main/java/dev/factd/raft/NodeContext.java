@@ -26,6 +26,7 @@ record NodeContext(
     Semaphore chunkPermits,
     Semaphore earlySnapshotPermit,
     AtomicLong entryLossExpiryNanos,
+    TickInterval tickInterval,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
   NodeContext withoutOverride() {
@@ -42,6 +43,7 @@ record NodeContext(
         chunkPermits,
         earlySnapshotPermit,
         entryLossExpiryNanos,
+        tickInterval,
         backgroundThreads,
         fatalErrorHandler);
   }

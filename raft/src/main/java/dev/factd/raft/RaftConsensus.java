@@ -90,6 +90,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             new Semaphore(MAX_CHUNKS_IN_FLIGHT, true),
             new Semaphore(1),
             new AtomicLong(System.nanoTime()),
+            new TickInterval(),
             backgroundThreads,
             fatalErrorHandler);
     LibrarySetup.registerNode(nodeId);
@@ -222,6 +223,14 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   /** Drops all later messages from these nodes, which are no longer members of any group. */
   public void setIgnoredNodeIds(Set<Integer> nodeIds) {
     ignoredNodeIds = Set.copyOf(nodeIds);
+  }
+
+  /**
+   * Sets the most shard replicas that any node of the cluster has. All nodes must get the same
+   * value, because a follower's timeout must match its leader's heartbeat interval.
+   */
+  public void setMaxReplicaCount(int replicaCount) {
+    context.tickInterval().setMaxReplicaCount(replicaCount);
   }
 
   /** Stops all replicas and waits for that. A leader first asks a follower to campaign. */

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Connects {@link Rejoin} to SOFAJRaft and the network. Runs on the group thread. */
 final class RejoinDriver implements Rejoin.Host {
   private static final Logger LOG = LoggerFactory.getLogger(RejoinDriver.class);
-  private static final int LOG_INTERVAL_TICKS = 5_000 / ElectionTrigger.TICK_MILLIS;
+  private static final int LOG_INTERVAL_TICKS = 5_000 / TickInterval.MIN_MILLIS;
 
   private final NodeContext context;
   private final GroupDefinition definition;
@@ -203,7 +203,7 @@ final class RejoinDriver implements Rejoin.Host {
 
   @Override
   public int getRoundTripTicks(Set<Integer> nodeIds) {
-    return channel.getRoundTripMillis(nodeIds) / ElectionTrigger.TICK_MILLIS;
+    return channel.getRoundTripMillis(nodeIds) / context.tickInterval().getMillis(definition.groupId());
   }
 
   private void publishState() {

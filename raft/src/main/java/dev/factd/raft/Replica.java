@@ -136,7 +136,7 @@ final class Replica {
     }
     node.completeInit();
     rejoin.start(isDiskCurrent);
-    thread.repeat(this::handleTick, ElectionTrigger.TICK_MILLIS);
+    thread.execute(this::handleTick);
     thread.repeat(this::handleCompactionTick, context.settings().compactionIntervalMillis());
   }
 
@@ -249,6 +249,7 @@ final class Replica {
   }
 
   private void handleTick() {
+    int tickMillis = context.tickInterval().getMillis(definition.groupId());
     channel.expireCalls();
     ReplicatorMonitor.resumeStalledReplicators(node);
 
@@ -256,8 +257,9 @@ final class Replica {
     leadership.updateOutgoingVoters();
     rejoin.onTick();
     entryLosses.onTick();
-    elections.onTick();
+    elections.onTick(tickMillis);
     snapshotter.saveEarlyIfDue(node);
+    thread.schedule(this::handleTick, tickMillis);
   }
 
   private void handleCompactionTick() {
@@ -285,7 +287,7 @@ final class Replica {
     // Storage always syncs, and Frame and EntryCodec carry a CRC32C in place of SOFAJRaft's CRC64.
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setMaxElectionDelayMs(500);
-    raftOptions.setElectionHeartbeatFactor(5);
+    raftOptions.setElectionHeartbeatFactor(ElectionTrigger.HEARTBEATS_PER_TIMEOUT);
     raftOptions.setMaxBodySize(1 << 20);
     raftOptions.setMaxAppendBufferSize(4 << 20);
     raftOptions.setMaxReplicatorInflightMsgs(FollowerBatcher.MAX_REQUEST_COUNT);

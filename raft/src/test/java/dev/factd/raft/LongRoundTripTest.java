@@ -32,6 +32,28 @@ class LongRoundTripTest {
     }
   }
 
+  /** A replica keeps the preferred leader that the layout had when the replica was opened. */
+  @Test
+  void survivorsWithDifferentPreferredLeadersElectALeader() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      for (int nodeId : cluster.knownMembers.voters()) {
+        cluster.preferredLeader = nodeId;
+        cluster.startNodes(nodeId);
+      }
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+      cluster.moveLeadership(0);
+      cluster.commitValues(1, 10);
+      cluster.waitForConvergence();
+      setRoundTrip(cluster, 300, 1, 2);
+
+      cluster.crashNodes(0);
+
+      cluster.commitValues(1, 10);
+      assertThat(cluster.committedValues).hasSize(3);
+    }
+  }
+
   /** No heartbeat and no pre-vote is answered within the minimum election timeout. */
   @Test
   void groupElectsALeaderAndKeepsIt() throws Exception {

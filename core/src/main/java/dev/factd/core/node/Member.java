@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
@@ -26,7 +27,9 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ShardMap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +65,8 @@ final class Member implements ShardHost, RootListener {
   private final Environment environment;
   private final FailureDetector failureDetector;
   private final VoterStatus voterStatus;
+  private final CoalescedTask announcement;
+  private final List<Integer> shardsWithNewLeader = new ArrayList<>();
   private volatile ClusterLayout layout;
   private volatile ShardMap shardMap;
   private volatile boolean isRemoved;
@@ -117,10 +122,20 @@ final class Member implements ShardHost, RootListener {
     this.membershipCalls =
         new MembershipCalls(
             loop, this::getLayout, message -> sendToLeader(LeaderDirectory.ROOT_GROUP, message));
+    this.announcement = new CoalescedTask(loop, heartbeats::broadcastHeartbeat);
+    CoalescedTask leaderChangeReport = new CoalescedTask(loop, this::reportLeaderChanges);
     directory.addListener(
-        groupId ->
-            shards.runOnLeaders(
-                leader -> leader.getRepairs().onLeaderChange(LeaderDirectory.getShard(groupId))));
+        groupId -> {
+          shardsWithNewLeader.add(LeaderDirectory.getShard(groupId));
+          leaderChangeReport.queueRun();
+        });
+  }
+
+  /** A task for each pair of a change and a local leader would be quadratic in the shard count. */
+  private void reportLeaderChanges() {
+    List<Integer> changedShards = List.copyOf(shardsWithNewLeader);
+    shardsWithNewLeader.clear();
+    shards.runOnLeaders(leader -> changedShards.forEach(leader.getRepairs()::onLeaderChange));
   }
 
   void start() {
@@ -292,7 +307,8 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void announceLeadership() {
-    loop.execute(heartbeats::broadcastHeartbeat);
+    // A heartbeat describes every local replica, so the elections of many shards share one.
+    loop.execute(announcement::queueRun);
   }
 
   @Override

@@ -8,7 +8,9 @@ import dev.factd.core.wire.Leadership;
 import dev.factd.protocol.Degradation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -131,8 +133,8 @@ public final class LeaderDirectory {
     if (!peer.isHealthy()) {
       peer.healthySinceNanos = peer.lastHeartbeatNanos;
     }
-    List<Integer> ledGroups =
-        Lists.transform(heartbeat.getLeadershipsList(), Leadership::getGroupId);
+    Set<Integer> ledGroups =
+        new HashSet<>(Lists.transform(heartbeat.getLeadershipsList(), Leadership::getGroupId));
     for (Leadership previous : peer.heartbeat.getLeadershipsList()) {
       if (!ledGroups.contains(previous.getGroupId())
           && getLeaderId(previous.getGroupId()) == nodeId) {

@@ -12,12 +12,14 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.core.ReplicatorGroupImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
@@ -54,6 +56,8 @@ public final class RaftNode extends NodeImpl {
   private static final VarHandle VOTE_TIMER = findField(NodeImpl.class, "voteTimer");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
+  private static final VarHandle COMMON_OPTIONS = findField(ReplicatorGroupImpl.class, "commonOptions");
+  private static final VarHandle REPLICATOR_OPTIONS = findField(Replicator.class, "options");
   private static final Method INCREASE_TERM_TO =
       findMethod(NodeImpl.class, "increaseTermTo", long.class, Status.class);
   private static final Method TRY_ELECT_SELF = findMethod(NodeImpl.class, "tryElectSelf");
@@ -270,6 +274,24 @@ public final class RaftNode extends NodeImpl {
       getOptions().setElectionTimeoutMs(timeoutMillis);
     } finally {
       writeLock.unlock();
+    }
+  }
+
+  /** Sets the heartbeat interval of the running replicators, and of later ones. */
+  public void setHeartbeatInterval(int intervalMillis) {
+    writeLock.lock();
+    try {
+      ((ReplicatorOptions) COMMON_OPTIONS.get((ReplicatorGroupImpl) REPLICATORS.get(this)))
+          .setDynamicHeartBeatTimeoutMs(intervalMillis);
+    } finally {
+      writeLock.unlock();
+    }
+    for (ThreadId id : listReplicators()) {
+      if (id.lock() instanceof Replicator replicator) {
+        ((ReplicatorOptions) REPLICATOR_OPTIONS.get(replicator))
+            .setDynamicHeartBeatTimeoutMs(intervalMillis);
+        id.unlock();
+      }
     }
   }
 

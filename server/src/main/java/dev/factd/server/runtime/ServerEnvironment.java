@@ -14,6 +14,7 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.core.wire.Placement;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
@@ -23,7 +24,9 @@ import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -137,10 +140,19 @@ public final class ServerEnvironment implements Environment {
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
     Set<Integer> formerNodeIds = Layouts.getFormerNodeIds(layout);
     consensus.setIgnoredNodeIds(formerNodeIds);
+    consensus.setMaxReplicaCount(countMaxReplicasPerNode(layout));
     layoutFile.saveLayout(layout);
     if (formerNodeIds.contains(transport.getNodeId())) {
       removalHandler.run();
     }
+  }
+
+  private static int countMaxReplicasPerNode(ClusterLayout layout) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (Placement placement : layout.getShardsList()) {
+      Layouts.listHosts(placement).forEach(nodeId -> counts.merge(nodeId, 1, Integer::sum));
+    }
+    return counts.values().stream().max(Integer::compare).orElse(0);
   }
 
   @Override
