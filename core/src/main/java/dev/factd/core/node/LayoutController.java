@@ -21,6 +21,7 @@ import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.ChangeMembershipRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,8 @@ final class LayoutController {
   private final LeaderDirectory directory;
   private final FailureDetector failureDetector;
   private final MemoryReports memoryReports;
+  // The nodes that this process has had a heartbeat from, or has seen as voters.
+  private final Set<Integer> startedNodeIds = new HashSet<>();
   private long tickCount;
   // Of the last passes of SplitPlanner, of LayoutPlanner, and of isRebalancing.
   private ReplicaAdmission splitAdmission = ReplicaAdmission.createUnlimited();
@@ -86,6 +89,8 @@ final class LayoutController {
       checkedGeneration =
           hasPlannedChanges || checkedAdmission.hasRefused() ? 0 : checkedGeneration;
     }
+    startedNodeIds.addAll(directory.listLiveNodeIds());
+    startedNodeIds.addAll(root.getMembers().voters());
     if (!mayPropose()) {
       addMissingLearners();
       return;
@@ -103,7 +108,7 @@ final class LayoutController {
         failureDetector
             .createDemotionPolicy(layout)
             .applyDemotions(
-                Layouts.getRootMembers(layout), members.voters(), layout.getVotersList());
+                omitUnstartedNodes(Layouts.getRootMembers(layout)), members.voters(), layout.getVotersList());
     if (!members.equals(target)) {
       root.getGroup().changeMembers(target);
     }
@@ -135,11 +140,25 @@ final class LayoutController {
    */
   private void addMissingLearners() {
     if (root.getLeadership() != null) {
-      Members target = Layouts.addMissingLearners(root.getMembers(), root.getLayout());
+      Members target = omitUnstartedNodes(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
       if (!target.equals(root.getMembers())) {
         root.getGroup().changeMembers(target);
       }
     }
+  }
+
+  /**
+   * Restarted voters wait for learners, which may have continued the cluster from their logs. So a
+   * new node becomes a learner only once it runs. A voter of the layout has run.
+   */
+  private Members omitUnstartedNodes(Members target) {
+    List<Integer> learners = root.getMembers().learners();
+    List<Integer> voters = root.getLayout().getVotersList();
+    return new Members(
+        target.voters(),
+        target.learners().stream()
+            .filter(id -> startedNodeIds.contains(id) || learners.contains(id) || voters.contains(id))
+            .toList());
   }
 
   /** Describes a rebuild, move or split that waits for memory if this node leads, or is empty. */

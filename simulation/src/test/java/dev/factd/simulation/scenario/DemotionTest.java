@@ -12,6 +12,7 @@ import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
@@ -111,6 +112,24 @@ class DemotionTest {
       startAndWaitUntilReady(context, 0, 1, 2, 3);
 
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  @SeededTest
+  void votersThatHaveAllRestartedDoNotWaitForANodeThatNeverStarted(long seed) {
+    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
+      context.cluster.crashNode(3);
+      long version = putRate(context);
+      ChangeMembershipRequest addition =
+          ChangeMembershipRequest.newBuilder().setAdd(ClusterSettings.createNodeInfo(3)).build();
+      context.callWithRetries(api -> api.changeMembership(addition));
+      context.runFor(5_000);
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+
+      startAndWaitUntilReady(context, 0, 1, 2);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+      startAndWaitUntilReady(context, 3);
     }
   }
 

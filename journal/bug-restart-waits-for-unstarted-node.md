@@ -1,0 +1,15 @@
+# Restarted voters waited for a node that had never started
+
+**Found by** a developer (a model), by reading, and then reproduced on real processes. The [wait for learners](bug-r1-dropped-nodes.md) had introduced the bug, so no release has it.
+
+**Symptom.** `factd node add` named a node that never started, as with a wrong address. After the next restart of all three nodes, they waited for it. Only its start or `--trust-disk` ended the wait.
+
+**Cause.** The root leader made every node of the layout a learner at once. Restarted voters wait for half of the learners, because those may have continued the cluster from their logs.
+
+**Fix.** A new node becomes a learner only after the leader has had a heartbeat from it. Before that it has no log. A node that the leader's process has seen as a voter needs no heartbeat.
+
+**What remains.** A node that an earlier release has added, or that a restored backup lists, is a learner already.
+
+**Cost.** A new node gets the root log about one heartbeat later.
+
+**Test.** `DemotionTest.votersThatHaveAllRestartedDoNotWaitForANodeThatNeverStarted`.
