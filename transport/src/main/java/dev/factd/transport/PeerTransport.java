@@ -153,6 +153,15 @@ public final class PeerTransport implements Closeable {
   }
 
   /**
+   * Returns whether the bulk lane alone keeps failing on the links to most other nodes, and to at
+   * least two. The fault is then most likely on this node's host, and no relay avoids it.
+   */
+  public boolean isLosingLargeFrames() {
+    long linkCount = peers.listConnectedIds().stream().filter(router::isPartlyBroken).count();
+    return linkCount >= 2 && 2 * linkCount > peers.getConfiguredCount();
+  }
+
+  /**
    * Returns the shortest recent round trip to another node, as a multiple of {@link
    * RouteTable#TICK_MILLIS}, or 0 if it has not replied. The first call starts the measurement.
    */

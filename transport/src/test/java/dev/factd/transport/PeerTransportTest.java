@@ -344,6 +344,34 @@ final class PeerTransportTest {
   }
 
   @Test
+  void onlyTheNodeWhoseLinksAllLoseLargeFramesReportsThat() throws Exception {
+    Map<Integer, String> addresses = new HashMap<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      addresses.put(nodeId, formatAddress(new TestNode(nodeId).port));
+    }
+    PeerTransport faultyNode = nodes.get(2).transport;
+    byte[] payload = new byte[16 * SmallPacketProxy.MAX_READ_BYTES];
+    // The nodes with lower ids open the connections that carry the messages.
+    try (SmallPacketProxy proxy = new SmallPacketProxy(nodes.get(2).port)) {
+      addresses.put(2, formatAddress(proxy.getPort()));
+      nodes.forEach(node -> node.transport.setPeerAddresses(addresses));
+
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> {
+                for (int senderId = 0; senderId < 2; senderId++) {
+                  PeerTransport sender = nodes.get(senderId).transport;
+                  assertThat(sender.isLosingLargeFrames()).isFalse();
+                  sender.send(2, Lane.BULK, CHANNEL, payload);
+                }
+                return faultyNode.isLosingLargeFrames();
+              });
+    }
+  }
+
+  @Test
   void relaysTheLargestPayloadToAPeerThatWasNeverConnected() throws Exception {
     Map<Integer, String> addresses = startConnectedNodes(3);
     PeerTransport sender = nodes.get(0).transport;

@@ -183,7 +183,7 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public boolean hasLostEntries() {
-    return consensus.hasLostEntries();
+    return consensus.hasLostEntries() || transport.isLosingLargeFrames();
   }
 
   @Override
