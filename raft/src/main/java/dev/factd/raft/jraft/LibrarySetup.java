@@ -22,6 +22,14 @@ public final class LibrarySetup {
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }
 
+  /**
+   * Returns whether {@code logLine} is SOFAJRaft's report that it could not store its own vote.
+   * TermStorage refuses that vote until the replica has rejoined, and reports a disk error itself.
+   */
+  public static boolean isRefusedVoteMessage(String logLine) {
+    return logLine.contains("ERROR NodeImpl - ") && logLine.contains(" failed to persist term=");
+  }
+
   /** SOFAJRaft starts a node only at an address that an RPC server has registered. */
   public static void registerNode(int nodeId) {
     NodeManager.getInstance().addAddress(Peers.toPeerId(nodeId).getEndpoint());

@@ -20,6 +20,8 @@ class TwoNodeClusterTest {
         node.restart("--replicas=1");
       }
       cluster.waitUntilReady(TIMEOUT);
+      // The only root voter refuses its own vote until the other node has replied.
+      assertThat(cluster.getNode(0).getLogFile()).content().doesNotContain("failed to persist");
 
       LocalNode node = cluster.getNode(1);
       node.restart();
