@@ -74,7 +74,8 @@ public final class LayoutFile {
   }
 
   private static ClusterLayout readFirstIntactLayout(List<Path> files) throws IOException {
-    for (Path file : files.stream().filter(Files::exists).toList()) {
+    List<Path> existingFiles = files.stream().filter(Files::exists).toList();
+    for (Path file : existingFiles) {
       byte[] contents = Files.readAllBytes(file);
       byte[] payload = Arrays.copyOf(contents, Math.max(0, contents.length - Integer.BYTES));
       if (Arrays.equals(contents, appendChecksum(payload))) {
@@ -82,6 +83,11 @@ public final class LayoutFile {
             .decodeStored(CodedInputStream.newInstance(payload));
       }
       LOG.warn("Ignoring {}, whose checksum is wrong", file);
+    }
+    if (!existingFiles.isEmpty()) {
+      LOG.warn(
+          "No layout file is intact, so this data directory counts as new until a running member sends the layout. If all members have restarted, stop this node, and copy the file 'layout' of a member to {}",
+          files.getFirst());
     }
     return ClusterLayout.getDefaultInstance();
   }

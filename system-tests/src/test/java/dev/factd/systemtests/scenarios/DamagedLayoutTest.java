@@ -45,6 +45,37 @@ class DamagedLayoutTest {
     }
   }
 
+  @ConcurrentTest
+  void layoutOfAnotherMemberReplacesBothFiles(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      LocalCluster processes = cluster.getProcesses();
+      LocalNode node = processes.getNode(2);
+      cluster.getClient().put("rate", encodeNumber(1));
+      long version = cluster.getClient().get("rate").getVersion();
+      for (LocalNode member : processes.getNodes()) {
+        waitUntil("the layout is saved", () -> Files.exists(resolveFile(member, "layout.copy")));
+      }
+      processes.getNodes().forEach(LocalNode::kill);
+      damageFile(resolveFile(node, "layout"));
+      damageFile(resolveFile(node, "layout.copy"));
+      for (LocalNode member : processes.getNodes()) {
+        member.restart();
+      }
+      waitUntil(
+          "the node names the remedy",
+          () -> node.getProcess().readLogTail().contains("copy the file 'layout' of a member"));
+
+      node.kill();
+      Files.write(
+          resolveFile(node, "layout"),
+          Files.readAllBytes(resolveFile(processes.getNode(0), "layout")));
+      node.restart();
+
+      processes.waitUntilReady(TIMEOUT);
+      assertThat(cluster.getPinnedClients().get(2).get("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
   private static Path resolveFile(LocalNode node, String name) {
     return node.getDataDirectory().resolve(name);
   }
