@@ -203,7 +203,8 @@ final class RejoinDriver implements Rejoin.Host {
 
   @Override
   public int getRoundTripTicks(Set<Integer> nodeIds) {
-    return channel.getRoundTripMillis(nodeIds) / context.tickInterval().getMillis(definition.groupId());
+    return channel.getRoundTripMillis(nodeIds)
+        / context.tickInterval().getMillis(definition.groupId());
   }
 
   private void publishState() {

@@ -50,7 +50,10 @@ public interface Environment {
   /** Returns how long the oldest unfinished write or sync of any file has been running, or 0. */
   long getDiskWaitNanos();
 
-  /** Returns whether a replica has recently stepped down because its entries were lost, or most links of this node lose large messages. */
+  /**
+   * Returns whether a replica has recently stepped down because its entries were lost, or most
+   * links of this node lose large messages.
+   */
   default boolean hasLostEntries() {
     return false;
   }

@@ -108,7 +108,9 @@ final class LayoutController {
         failureDetector
             .createDemotionPolicy(layout)
             .applyDemotions(
-                omitUnstartedNodes(Layouts.getRootMembers(layout)), members.voters(), layout.getVotersList());
+                omitUnstartedNodes(Layouts.getRootMembers(layout)),
+                members.voters(),
+                layout.getVotersList());
     if (!members.equals(target)) {
       root.getGroup().changeMembers(target);
     }
@@ -140,7 +142,8 @@ final class LayoutController {
    */
   private void addMissingLearners() {
     if (root.getLeadership() != null) {
-      Members target = omitUnstartedNodes(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
+      Members target =
+          omitUnstartedNodes(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
       if (!target.equals(root.getMembers())) {
         root.getGroup().changeMembers(target);
       }
@@ -157,7 +160,8 @@ final class LayoutController {
     return new Members(
         target.voters(),
         target.learners().stream()
-            .filter(id -> startedNodeIds.contains(id) || learners.contains(id) || voters.contains(id))
+            .filter(
+                id -> startedNodeIds.contains(id) || learners.contains(id) || voters.contains(id))
             .toList());
   }
 

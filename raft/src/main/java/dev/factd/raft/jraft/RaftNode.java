@@ -56,7 +56,8 @@ public final class RaftNode extends NodeImpl {
   private static final VarHandle VOTE_TIMER = findField(NodeImpl.class, "voteTimer");
   private static final VarHandle LEADER_TIME = findField(NodeImpl.class, "lastLeaderTimestamp");
   private static final VarHandle COMMIT_INDEX = findField(BallotBox.class, "lastCommittedIndex");
-  private static final VarHandle COMMON_OPTIONS = findField(ReplicatorGroupImpl.class, "commonOptions");
+  private static final VarHandle COMMON_OPTIONS =
+      findField(ReplicatorGroupImpl.class, "commonOptions");
   private static final VarHandle REPLICATOR_OPTIONS = findField(Replicator.class, "options");
   private static final Method INCREASE_TERM_TO =
       findMethod(NodeImpl.class, "increaseTermTo", long.class, Status.class);

@@ -56,6 +56,10 @@ public final class Job {
     return program;
   }
 
+  public List<Input> getInputs() {
+    return List.copyOf(inputs);
+  }
+
   public void addInputs(List<Input> readInputs) {
     inputs.addAll(readInputs);
   }

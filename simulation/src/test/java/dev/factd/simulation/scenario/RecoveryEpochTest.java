@@ -218,9 +218,10 @@ class RecoveryEpochTest {
     consensus.replaceDisk(0, consensus.copyDisk(0).replaceLog(SHARD_GROUP, oldDisk));
 
     List.of(0, 1).forEach(nodeId -> context.cluster.startWithRecoveryFlag(nodeId, Set.of(0, 1)));
-    context.waitUntilReady(0);
+    // The removal of node 0 goes on, so it may exit before it has answered.
+    context.waitUntilReady(1);
 
-    assertThat(context.waitFor(context.startLookup(0, "quote", 1_000)).getStatus())
+    assertThat(context.waitFor(context.startLookup(1, "quote", 1_000)).getStatus())
         .isEqualTo(FactStatus.FACT_STATUS_STALE);
   }
 

@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.Outcome.OUTCOME_ACCEPTED;
 import static dev.factd.protocol.Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
@@ -15,6 +16,8 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Rule 11: dropping a tombstone never makes an outdated fact or commit current. */
 class TombstoneTest {
@@ -86,8 +89,16 @@ class TombstoneTest {
     }
   }
 
-  @SeededTest
-  void commitIsRejectedIfTheSweepBeganWhileItsReadWaitedForALaterInput(long seed) {
+  @Test
+  void commitIsRejectedIfTheSweepBeganWhileItsReadWaitedForALaterInput() {
+    long raceCount =
+        LongStream.rangeClosed(1, 30).filter(TombstoneTest::runSweepDuringRead).count();
+
+    assertThat(raceCount).as("runs that have read the deleted record").isGreaterThanOrEqualTo(3);
+  }
+
+  /** Returns whether the job has the deleted record. With some seeds, it reads after the delete. */
+  private static boolean runSweepDuringRead(long seed) {
     try (TestCluster context = new TestCluster(seed, 2, 1 << 30, 50)) {
       context.electLeader(SHARD_GROUP + 1, 1);
       String remote = context.findKey("remote", 1);
@@ -110,7 +121,11 @@ class TombstoneTest {
       Job job = worker.takeJob();
       waitUntilSwept(context);
 
-      assertThat(worker.commitJob(job)).isEqualTo(OUTCOME_EVIDENCE_SUPERSEDED);
+      boolean hasDeletedRecord = job.getInputs().getFirst().getVersion() != 0;
+      assertThat(worker.commitJob(job))
+          .as("the outcome with seed %d", seed)
+          .isEqualTo(hasDeletedRecord ? OUTCOME_EVIDENCE_SUPERSEDED : OUTCOME_ACCEPTED);
+      return hasDeletedRecord;
     }
   }
 
