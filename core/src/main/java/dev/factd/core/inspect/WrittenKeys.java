@@ -22,6 +22,8 @@ final class WrittenKeys {
   private final boolean areUnknown;
   private final LongSet hashes;
   private final DependencyMatcher matcher;
+  // A commit from before a recovery may have read a lost write, so its versions prove nothing.
+  private final DependencyMatcher earlierEpochMatcher;
 
   WrittenKeys(
       ProgressQuery query, EvidenceTable evidence, SegmentStore segments, RepairView repairs) {
@@ -30,6 +32,12 @@ final class WrittenKeys {
     areUnknown = query.getAreKeysUnknown();
     hashes = new LongOpenHashSet(query.getKeyHashesList());
     matcher = new DependencyMatcher(segments, repairs, this::isWritten, this::isSupersededEntry);
+    earlierEpochMatcher =
+        new DependencyMatcher(
+            segments,
+            repairs,
+            this::isWritten,
+            (hash, version) -> isWritten(hash) || isSupersededEntry(hash, version));
   }
 
   /** Whether the reverse index has every commit that read one of the keys. It has no functions. */
@@ -48,7 +56,8 @@ final class WrittenKeys {
             || isWritten(KeyHash.of(KeyHash.FUNCTION, record.getFunction())))) {
       return Dependence.DEPENDENT;
     }
-    Dependence dependence = matcher.matchFact(record);
+    boolean precedesEpoch = record.getValidatedRevision() < evidence.getRecoveryEpoch();
+    Dependence dependence = (precedesEpoch ? earlierEpochMatcher : matcher).matchFact(record);
     if (!areUnknown) {
       return dependence;
     }

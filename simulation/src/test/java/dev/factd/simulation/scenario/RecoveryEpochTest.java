@@ -19,6 +19,7 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
@@ -145,6 +146,36 @@ class RecoveryEpochTest {
     assertThatThrownBy(() -> context.waitFor(startWait(context, 0, lostRevision)))
         .hasMessageContaining("may have lost that write");
     assertThat(context.waitFor(startWait(context, 0, newRevision)).getIsDone()).isTrue();
+  }
+
+  /** The write changes nothing, but the last commit has read the lost value. */
+  @Test
+  void waitForARepeatedValueCoversACommitFromBeforeTheRecovery() {
+    TestCluster context = new TestCluster(1);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    context.defineQuote();
+    long keptVersion = context.getEvidence("rate").getVersion();
+    context.putEvidence("other", 1);
+    context.runFor(100);
+    Disk oldDisk = consensus.copyDisk(0);
+    context.putEvidence("rate", 2);
+    ManualWorker oldWorker = new ManualWorker(context, SHARD_LEADER);
+    assertThat(oldWorker.commitJob(oldWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    context.runFor(1_000);
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    consensus.replaceDisk(0, consensus.copyDisk(0).replaceLog(ROOT_GROUP, oldDisk));
+    context.cluster.startWithRecoveryFlag(0, Set.of(0));
+    context.waitUntilReady(0);
+
+    WriteResponse repeated = context.putEvidence("rate", 1);
+    CompletableFuture<RepairProgress> wait = startWait(context, 0, repeated.getRevision());
+    context.runFor(2_000);
+
+    assertThat(repeated.getVersion()).isEqualTo(keptVersion);
+    assertThat(wait).isNotDone();
+    ManualWorker worker = new ManualWorker(context, 0);
+    assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    assertThat(context.waitFor(wait).getIsDone()).isTrue();
   }
 
   private static CompletableFuture<RepairProgress> startWait(
