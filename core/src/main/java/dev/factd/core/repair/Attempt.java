@@ -53,6 +53,9 @@ final class Attempt {
   /** Set while the task's cycle probes return. */
   @Nullable String cycleFailure;
 
+  /** The last {@link #cycleFailure} that ended because the input had stopped failing. */
+  @Nullable String revokedCycleFailure;
+
   int unansweredProbeCount;
 
   /** The cycle's failure has come back to this task through its input. */

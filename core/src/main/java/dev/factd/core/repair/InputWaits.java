@@ -158,6 +158,7 @@ final class InputWaits {
    */
   private static void trackCycleFailure(Attempt attempt, boolean isInputFailed) {
     if (attempt.hasCycleFailureReturned && !isInputFailed) {
+      attempt.revokedCycleFailure = attempt.cycleFailure;
       attempt.cycleFailure = null;
     }
     attempt.hasCycleFailureReturned = isInputFailed;
@@ -187,6 +188,13 @@ final class InputWaits {
     tasks.setUndefinedFact(
         task, attempt, undefinedInput == null ? 0 : undefinedInput.getUndefinedFactHash());
     if (failedInput != null && !mayInheritCause(task, attempt, failedInput)) {
+      failure = null;
+      isConfirmed = false;
+    }
+    if (attempt.cycleFailure == null
+        && failure != null
+        && failure.equals(attempt.revokedCycleFailure)) {
+      // It would otherwise follow its revocation around the cycle for ever.
       failure = null;
       isConfirmed = false;
     }

@@ -9,6 +9,8 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.NodeConfig;
+import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
@@ -178,6 +180,41 @@ class CycleTest {
                     .getValue()
                     .getIsWithdrawn())
             .isTrue();
+      }
+    }
+  }
+
+  /** While one member runs again, the members behind it are STALE, one after the other. */
+  @SeededTest
+  void longCycleStaysFailedAfterOneMemberHasRunAgain(long seed) {
+    // The shards share one loop, whose order keeps the two changes of each status apart.
+    ClusterSettings settings =
+        new ClusterSettings(
+            1,
+            0,
+            1,
+            8,
+            1,
+            NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+            NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+            NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+            0,
+            TestCluster.RAFT_SETTINGS);
+    try (TestCluster context = new TestCluster(seed, settings)) {
+      List<String> keys = IntStream.range(0, 30).mapToObj(index -> "fact" + index).toList();
+      context.defineFact(keys.getFirst(), Key.ofEvidence("rate"), Key.ofFact(keys.getLast()));
+      for (int index = 1; index < keys.size(); index++) {
+        context.defineFact(keys.get(index), Key.ofFact(keys.get(index - 1)));
+      }
+      context.startWorker();
+      context.runFor(5_000);
+
+      for (int value = 0; value < 5; value++) {
+        context.putEvidence("rate", value);
+        context.runFor(3_000);
+        for (int sampleIndex = 0; sampleIndex < 5; sampleIndex++) {
+          assertStatus(context, keys.reversed(), FACT_STATUS_FAILED);
+        }
       }
     }
   }
