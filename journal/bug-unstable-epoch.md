@@ -1,6 +1,6 @@
 # A node served the root group's epoch before a majority had it
 
-**Found by** the simulation, with seed 90,010,514 on commit bc1372c7. An independent tester (a model) then showed it on four real processes.
+**Found by** the simulation, with seed 90,010,514 on commit bc1372c7. An independent tester (a model) then showed both wrong answers on four real processes.
 
 **Symptom.** After `--trust-disk`, a node answered VALID with a version below that of a delivered notice.
 

@@ -10,13 +10,13 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
-import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.HashSet;
