@@ -1,5 +1,8 @@
 package dev.factd.core.node;
 
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.repair.index.DependencyIndex;
+import java.util.Comparator;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.memory.MemoryAdmission;
@@ -22,18 +25,21 @@ final class MemoryForecast {
   /** Returns what the facts that have no commit will add. */
   static MemorySize estimateFirstCommits(FactStore store) {
     List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
-    int[] lengths =
+    ClosureBuilder builder = new ClosureBuilder();
+    List<MemorySize> sizes =
         sample.stream()
             .filter(FactRecord::isCommitted)
-            .mapToInt(record -> record.getBytes().length)
-            .sorted()
-            .toArray();
+            .map(record -> MemorySize.ofRecord(record.getBytes().length).plus(DependencyIndex.estimatePostings(builder.expandClosure(record))))
+            .sorted(Comparator.comparingLong(MemorySize::getTotalBytes))
+            .toList();
     // The lower median of at least two, so that no single large value decides.
-    int length = lengths.length < 2 ? 0 : lengths[(lengths.length - 1) / 2];
+    MemorySize size = sizes.size() < 2 ? MemorySize.ZERO : sizes.get((sizes.size() - 1) / 2);
+    if (size.getTotalBytes() < MemoryAdmission.RESERVED_COMMIT_BYTES) {
+      size = MemorySize.ofOffHeap(MemoryAdmission.RESERVED_COMMIT_BYTES);
+    }
     double uncommittedShare =
-        (double) (sample.size() - lengths.length) / Math.max(1, sample.size());
-    return MemorySize.ofRecord(Math.max(MemoryAdmission.RESERVED_COMMIT_BYTES, length))
-        .multipliedBy(uncommittedShare * store.getTable().getSize());
+        (double) (sample.size() - sizes.size()) / Math.max(1, sample.size());
+    return size.multipliedBy(uncommittedShare * store.getTable().getSize());
   }
 
   /**

@@ -94,7 +94,7 @@ final class CommitWriter {
             closure,
             computation.getInputRefs());
     FactRecord record = term.encoder().commit(stored, commit);
-    MemorySize addedSize = computeGrowth(stored, record, isWide ? encoding.length : 0);
+    MemorySize addedSize = computeGrowth(stored, record, encoding, isWide);
     if (addedSize.getTotalBytes() > 0) {
       MemoryAdmission.Refusal refusal =
           admission.tryReserve(addedSize, MemoryLevel.ofGrowth(addedSize.getTotalBytes()));
@@ -123,12 +123,12 @@ final class CommitWriter {
     return COMMITTED;
   }
 
-  /** Returns what {@code next} and its own segment of {@code segmentBytes} add to a replica. */
-  private MemorySize computeGrowth(FactRecord stored, FactRecord next, int segmentBytes) {
+  /** Returns what {@code next} adds to a node. If {@code isWide}, its closure is a new segment. */
+  private MemorySize computeGrowth(FactRecord stored, FactRecord next, byte[] closureEncoding, boolean isWide) {
     MemorySize growth =
         MemorySize.ofRecord(next.getBytes().length)
             .minus(MemorySize.ofRecord(stored.getBytes().length));
-    if (segmentBytes > 0) {
+    if (isWide) {
       // A wide commit refers to its own segment only.
       Closure previous = stored.getListedClosure();
       byte[] replaced =
@@ -137,13 +137,14 @@ final class CommitWriter {
               : null;
       growth =
           growth
-              .plus(MemorySize.ofRecord(segmentBytes))
+              .plus(MemorySize.ofRecord(closureEncoding.length))
               .minus(MemorySize.ofRecord(replaced == null ? 0 : replaced.length));
     }
-    boolean isReserved =
-        !stored.isCommitted()
-            && growth.getIncrease().getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES;
-    return isReserved ? MemorySize.ZERO : growth.getIncrease();
+    if (stored.isCommitted()) {
+      return growth.getIncrease();
+    }
+    growth = growth.getIncrease().plus(DependencyIndex.estimatePostings(new Closure(closureEncoding, 0)));
+    return growth.getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES ? MemorySize.ZERO : growth;
   }
 
   /** Whether both commits need the same postings in the reverse index. */

@@ -78,6 +78,22 @@ class MemoryLimitsTest {
     }
   }
 
+  private static Key[] createRateKeys(int count) {
+    return IntStream.range(0, count).mapToObj(index -> Key.ofEvidence("r" + index)).toArray(Key[]::new);
+  }
+
+  /** The record alone fits into what its definition has reserved. */
+  @Test
+  void firstCommitIsAdmittedWithItsPostings() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact("quote", createRateKeys(13));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      setUsedPercent(context, 95);
+
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_LIMIT_EXCEEDED);
+    }
+  }
+
   @SeededTest
   void commitsCountWithTheirSizeAfterARecovery(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
@@ -103,10 +119,7 @@ class MemoryLimitsTest {
   @Test
   void growthAfterARecoveryCountsEachKeyOfACommit() {
     try (TestCluster context = new TestCluster(1)) {
-      Key[] inputs =
-          IntStream.range(0, 20)
-              .mapToObj(index -> Key.ofEvidence("rate/" + index))
-              .toArray(Key[]::new);
+      Key[] inputs = createRateKeys(20);
       IntStream.range(0, 1_000).forEach(index -> context.defineFact("quote/" + index, inputs));
       context.startWorker();
       context.runFor(20_000);

@@ -1,5 +1,6 @@
 package dev.factd.core.repair.index;
 
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.log.LeaderTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the facts that may depend on a key, directly or through closure segments. */
 public final class DependencyIndex {
+  // A posting has 8 bytes, and the last chunk of each bucket is partly empty.
+  private static final int POSTING_BYTES = 10;
+
   private final LeaderTerm term;
   // The segments that this term has logged, or has found in the closure of an input.
   private final LongSet usedSegmentIds = new LongOpenHashSet();
@@ -20,6 +24,13 @@ public final class DependencyIndex {
 
   public DependencyIndex(LeaderTerm term) {
     this.term = term;
+  }
+
+  /** Returns what the postings of a first commit with {@code closure} add to the index. */
+  public static MemorySize estimatePostings(Closure closure) {
+    // The fact's own key and its function get none.
+    int postingCount = Math.max(0, closure.getEntryCount() - 2) + closure.getSegmentCount();
+    return MemorySize.ofOffHeap((long) POSTING_BYTES * postingCount);
   }
 
   public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
