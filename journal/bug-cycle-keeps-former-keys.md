@@ -11,8 +11,10 @@ A batch reader sets the flag until its inputs have reported. It also took an inp
 **Fix.** Each key and flag has a distance: the number of inputs through which it was inherited. Every fact on a path is itself one of the keys, so a distance above the number of keys
 repeats a fact, and expires. A batch reader inherits keys and flags as any other reader does.
 
+Above 256 keys, the first version reset all distances. A second tester (a model) showed that 130 former and 130 present keys then stayed for ever. The nearest 256 now keep their distances.
+
 **Not chosen.** A fact could drop the keys that it has sent itself, but those of a former member would still circulate. A probe could collect the keys, but it follows only each fact's first blocked input.
 
-**Cost.** One byte for each inherited key. A former key circulates for up to 256 messages, and each lap also updates the cycle's readers. A cycle that has had over 256 keys can stay unknown until it ends.
+**Cost.** One byte for each inherited key. A former key circulates for up to 256 messages, and each lap also updates the cycle's readers.
 
 **Tests.** `CyclicDependenceTest`, `WaitCoverageTest.batchReaderOfAnInputThatHasNotRunSinceAnElectionIsNoDependentOfOtherKeys`, and `ReadKeysBuilderTest` for long chains and the fixed point.

@@ -1,5 +1,7 @@
 package dev.factd.core.repair;
 
+import com.google.common.collect.ComparisonChain;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -47,32 +49,34 @@ final class ReadKeysBuilder {
 
   /** Returns all keys of the inputs of one batch read. */
   ReadKeys buildForBatch() {
-    return build(getKeyCount());
+    return build(distances.keySet().toLongArray());
   }
 
   /** Returns the keys for the fact's readers. */
   ReadKeys buildForReaders() {
     int keyCount = getKeyCount();
+    // Each fact on the path to a run is itself one of the keys, so a longer path repeats a fact.
+    int maxDistance = Math.min(keyCount, MAX_KEY_COUNT);
+    distances.values().removeIf(distance -> distance >= maxDistance);
+    long[] hashes = distances.keySet().toLongArray();
     if (keyCount > MAX_KEY_COUNT) {
-      // The omitted keys make keyCount no bound on a distance.
-      distances.replaceAll((_, _) -> 0);
       truncationDistance = 0;
       unloggedDistance = unloggedDistance == ABSENT ? ABSENT : 0;
+      // The nearest keys stay, so that the path to each of them is still complete.
+      LongArrays.quickSort(hashes, (first, second) -> ComparisonChain.start().compare(distances.get(first), distances.get(second)).compare(first, second).result());
+      hashes = Arrays.copyOf(hashes, Math.min(hashes.length, MAX_KEY_COUNT));
     } else {
-      // Each fact on the path to a run is itself one of the keys, so a longer path repeats a fact.
-      distances.values().removeIf(distance -> distance >= keyCount);
-      truncationDistance = truncationDistance > keyCount ? ABSENT : truncationDistance;
-      unloggedDistance = unloggedDistance > keyCount ? ABSENT : unloggedDistance;
+    truncationDistance = truncationDistance > maxDistance ? ABSENT : truncationDistance;
+    unloggedDistance = unloggedDistance > maxDistance ? ABSENT : unloggedDistance;
     }
-    return build(MAX_KEY_COUNT);
+    return build(hashes);
   }
 
-  private ReadKeys build(int maxKeyCount) {
-    long[] hashes = distances.keySet().toLongArray();
+  private ReadKeys build(long[] hashes) {
     // In a cycle, the lists reach a fixed point only because their order is canonical.
     Arrays.sort(hashes);
     ReadKeys.Builder keys = ReadKeys.newBuilder();
-    byte[] distanceBytes = new byte[Math.min(hashes.length, maxKeyCount)];
+    byte[] distanceBytes = new byte[hashes.length];
     for (int index = 0; index < distanceBytes.length; index++) {
       keys.addHashes(hashes[index]);
       distanceBytes[index] = (byte) distances.get(hashes[index]);

@@ -48,11 +48,11 @@ class ReadKeysBuilderTest {
     }
 
     assertThat(passThroughChain(keys, factCount)).isEqualTo(keys);
-    if (factCount < ReadKeysBuilder.MAX_KEY_COUNT) {
+    if (factCount <= ReadKeysBuilder.MAX_KEY_COUNT) {
       assertThat(keys.getHashesList()).hasSize(factCount).doesNotContain(FIRST_KEY_HASH);
       assertThat(keys.hasTruncationDistance()).isFalse();
       assertThat(keys.hasUnloggedDistance()).isFalse();
-    } else if (factCount > ReadKeysBuilder.MAX_KEY_COUNT) {
+    } else {
       assertThat(keys.hasTruncationDistance()).isTrue();
     }
   }

@@ -1,5 +1,7 @@
 package dev.factd.simulation.scenario;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
@@ -58,6 +60,26 @@ class CyclicDependenceTest {
       assertThat(listRateDependents(context, OLD_RATE)).isEmpty();
       long revision = context.putEvidence(OLD_RATE.name(), 2).getRevision();
       assertThat(waitForRepairs(context, revision, 1_000)).isEqualTo(DONE);
+    }
+  }
+
+  /** The former and the present keys together exceed the limit. */
+  @Test
+  void cycleForgetsAsManyFormerKeysAsItHasPresentOnes() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("mode", 0);
+      Stream<Program.Step> branches =
+          IntStream.range(0, 130).mapToObj(index -> new Program.Branch(Key.ofEvidence("mode"), Key.ofEvidence("old" + index), Key.ofEvidence("new" + index)));
+      context.defineFact("basket", createProgram(Stream.concat(branches, Stream.of(new Program.Read(Key.ofFact("order")))).toArray(Program.Step[]::new)));
+      context.defineFact("order", Key.ofFact("basket"));
+      context.startWorker();
+      context.waitForStatus("order", FACT_STATUS_FAILED);
+
+      context.putEvidence("mode", 1);
+      context.runFor(10_000);
+
+      assertThat(listRateDependents(context, Key.ofEvidence("old0"))).isEmpty();
+      assertThat(listRateDependents(context, Key.ofEvidence("new0"))).hasSize(2);
     }
   }
 
