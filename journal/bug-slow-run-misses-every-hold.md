@@ -6,8 +6,11 @@
 
 **Cause.** The holds of 16 s followed each other, and so did the runs. A run fits only if it starts soon after a publication, but the superseded run kept the only slot, so nothing aligned them.
 
-**Fix.** After a superseded run of 8 to 16 s, the task waits for the announced publication if an equal run would end after it. The wait applies once, so one unusually slow run cannot starve the fact.
+**Fix.** A task that keeps missing waits for the end of the long hold, if a run like its last superseded one would end after it. The wait applies once, so one unusually slow run cannot starve the fact.
 
-**Cost.** If the hold ends early or grows, such a run starts up to 16 s later than it could have.
+**First attempt.** It took the deadline from the key that had created the task, and checked only when a run of over 8 s ended. A second tester (a model) showed that it missed
+facts that another key had made stale, new facts, and chains.
 
-**Test.** `StarvationTest.slowFunctionWithOneSlotCommitsInTheSecondLongHold`.
+**Cost.** If the hold ends early, such a run starts up to 16 s later than it could have.
+
+**Tests.** In `StarvationTest`: `slowFunctionWithOneSlotCommitsInTheSecondLongHold`, `slowFunctionWithOneSlotCommitsIfAnotherKeyMadeItStale` and `slowChainWithOneSlotCommits`.

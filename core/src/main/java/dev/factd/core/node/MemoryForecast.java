@@ -1,14 +1,14 @@
 package dev.factd.core.node;
 
 import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.repair.index.DependencyIndex;
-import java.util.Comparator;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -29,7 +29,10 @@ final class MemoryForecast {
     List<MemorySize> sizes =
         sample.stream()
             .filter(FactRecord::isCommitted)
-            .map(record -> MemorySize.ofRecord(record.getBytes().length).plus(DependencyIndex.estimatePostings(builder.expandClosure(record))))
+            .map(
+                record ->
+                    MemorySize.ofRecord(record.getBytes().length)
+                        .plus(DependencyIndex.estimatePostings(builder.expandClosure(record))))
             .sorted(Comparator.comparingLong(MemorySize::getTotalBytes))
             .toList();
     // The lower median of at least two, so that no single large value decides.
@@ -37,8 +40,7 @@ final class MemoryForecast {
     if (size.getTotalBytes() < MemoryAdmission.RESERVED_COMMIT_BYTES) {
       size = MemorySize.ofOffHeap(MemoryAdmission.RESERVED_COMMIT_BYTES);
     }
-    double uncommittedShare =
-        (double) (sample.size() - sizes.size()) / Math.max(1, sample.size());
+    double uncommittedShare = (double) (sample.size() - sizes.size()) / Math.max(1, sample.size());
     return size.multipliedBy(uncommittedShare * store.getTable().getSize());
   }
 

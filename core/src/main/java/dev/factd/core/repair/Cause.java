@@ -59,11 +59,6 @@ final class Cause {
     deadlineNanos = nanos;
   }
 
-  /** Returns the time until the key's next change, or 0 if none is expected. */
-  long getRemainingNanos(long now) {
-    return hasDeadline ? Math.max(0, deadlineNanos - now) : 0;
-  }
-
   /** Whether a run that takes {@code runNanos} would end before the key changes again. */
   boolean canFinish(long runNanos, long now) {
     long remainingNanos = deadlineNanos - now;

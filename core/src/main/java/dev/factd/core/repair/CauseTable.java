@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.root.ClosureHolds;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
@@ -24,9 +25,11 @@ final class CauseTable {
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
   private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
+  private long longHoldEndNanos;
 
   CauseTable(LeaderTerm term) {
     this.term = term;
+    this.longHoldEndNanos = term.loop().getNanoTime();
   }
 
   /** Returns the cause for a key hash, or for one of the pseudo-keys of {@link StaleFinder}. */
@@ -64,11 +67,19 @@ final class CauseTable {
   void applySchedule(PublicationSchedule schedule) {
     long now = term.loop().getNanoTime();
     for (Map.Entry<Long, Long> entry : schedule.getRemainingNanosMap().entrySet()) {
+      if (entry.getValue() > ClosureHolds.SHORT_HOLD_NANOS) {
+        longHoldEndNanos = now + entry.getValue();
+      }
       Cause cause = causes.get((long) entry.getKey());
       if (cause != null) {
         cause.setDeadline(now + entry.getValue());
       }
     }
+  }
+
+  /** Returns the deadline of the last long hold, which all starved facts share. */
+  long getLongHoldEndNanos() {
+    return longHoldEndNanos;
   }
 
   /** Drops the causes that have no task, and that changed too long ago to be churning. */

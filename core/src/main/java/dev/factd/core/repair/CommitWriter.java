@@ -124,7 +124,8 @@ final class CommitWriter {
   }
 
   /** Returns what {@code next} adds to a node. If {@code isWide}, its closure is a new segment. */
-  private MemorySize computeGrowth(FactRecord stored, FactRecord next, byte[] closureEncoding, boolean isWide) {
+  private MemorySize computeGrowth(
+      FactRecord stored, FactRecord next, byte[] closureEncoding, boolean isWide) {
     MemorySize growth =
         MemorySize.ofRecord(next.getBytes().length)
             .minus(MemorySize.ofRecord(stored.getBytes().length));
@@ -143,8 +144,13 @@ final class CommitWriter {
     if (stored.isCommitted()) {
       return growth.getIncrease();
     }
-    growth = growth.getIncrease().plus(DependencyIndex.estimatePostings(new Closure(closureEncoding, 0)));
-    return growth.getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES ? MemorySize.ZERO : growth;
+    growth =
+        growth
+            .getIncrease()
+            .plus(DependencyIndex.estimatePostings(new Closure(closureEncoding, 0)));
+    return growth.getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES
+        ? MemorySize.ZERO
+        : growth;
   }
 
   /** Whether both commits need the same postings in the reverse index. */

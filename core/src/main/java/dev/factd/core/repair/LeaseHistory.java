@@ -45,6 +45,9 @@ final class LeaseHistory {
   /** Consecutive such runs that lacked that same input. */
   int unadmittedRunCount;
 
+  /** The time of the last run whose result was superseded, or 0 once it has deferred a run. */
+  long supersededRunNanos;
+
   /** Leases that were ended when an input changed, since the last rejected result. */
   int preemptionCount;
 

@@ -12,7 +12,6 @@ import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
-import dev.factd.core.root.ClosureHolds;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Promotion;
@@ -44,8 +43,6 @@ final class LeaseTable {
   private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   // The function may no longer read the input that keeps changing, which only its result can show.
   private static final int MAX_PREEMPTION_COUNT = 8;
-  // Lets a publication reach this node before a run that waits for it starts.
-  private static final long PUBLICATION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final LeaderTerm term;
   private final TaskTable tasks;
@@ -225,23 +222,6 @@ final class LeaseTable {
   void release(ActiveLease lease, Outcome cause) {
     end(lease, cause);
     tasks.enqueue(lease.task, true);
-  }
-
-  /**
-   * Ends a lease whose result was superseded. A run that needs most of the longest hold fits only
-   * at the start of one, so it waits for the next publication if it would end after that.
-   */
-  void releaseSuperseded(ActiveLease lease) {
-    long now = term.loop().getNanoTime();
-    long runNanos = now - lease.grantedNanos;
-    long remainingNanos = lease.task.cause.getRemainingNanos(now);
-    release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
-    if (runNanos > ClosureHolds.MAX_HOLD_NANOS / 2
-        && runNanos < ClosureHolds.MAX_HOLD_NANOS
-        && remainingNanos > 0
-        && remainingNanos < runNanos) {
-      tasks.defer(lease.task, remainingNanos + PUBLICATION_MARGIN_NANOS);
-    }
   }
 
   /** Ends a lease, and repeats its run when the nodes' next reports may show enough memory. */

@@ -1,10 +1,10 @@
 package dev.factd.core.repair;
 
 import com.google.common.collect.ComparisonChain;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
@@ -63,11 +63,17 @@ final class ReadKeysBuilder {
       truncationDistance = 0;
       unloggedDistance = unloggedDistance == ABSENT ? ABSENT : 0;
       // The nearest keys stay, so that the path to each of them is still complete.
-      LongArrays.quickSort(hashes, (first, second) -> ComparisonChain.start().compare(distances.get(first), distances.get(second)).compare(first, second).result());
+      LongArrays.quickSort(
+          hashes,
+          (first, second) ->
+              ComparisonChain.start()
+                  .compare(distances.get(first), distances.get(second))
+                  .compare(first, second)
+                  .result());
       hashes = Arrays.copyOf(hashes, Math.min(hashes.length, MAX_KEY_COUNT));
     } else {
-    truncationDistance = truncationDistance > maxDistance ? ABSENT : truncationDistance;
-    unloggedDistance = unloggedDistance > maxDistance ? ABSENT : unloggedDistance;
+      truncationDistance = truncationDistance > maxDistance ? ABSENT : truncationDistance;
+      unloggedDistance = unloggedDistance > maxDistance ? ABSENT : unloggedDistance;
     }
     return build(hashes);
   }

@@ -225,7 +225,8 @@ final class ResultValidator {
     if (changedHash != CommitWriter.COMMITTED) {
       tasks.setHints(task, computation.getInputRefs());
       tasks.recordSupersededRun(task, changedHash);
-      leases.releaseSuperseded(lease);
+      task.getOrCreateHistory().supersededRunNanos = term.loop().getNanoTime() - lease.grantedNanos;
+      leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
       return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
     }
     leases.end(lease, null);

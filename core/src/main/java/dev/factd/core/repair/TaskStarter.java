@@ -33,6 +33,9 @@ final class TaskStarter {
   /** Charged for a task that needs no slot, so that a flow of such tasks also takes turns. */
   private static final long LEADER_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
+  /** Lets a publication reach this node before a run that waits for it starts. */
+  private static final long PUBLICATION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final LeaderTerm term;
   private final TaskQueue queue;
   private final TaskTable tasks;
@@ -108,6 +111,10 @@ final class TaskStarter {
     } else if (offer == null) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.waitForWorker(task);
+    } else if (wouldOutlastHold(task, now)) {
+      queue.recordStart(LEADER_COST_NANOS);
+      task.getOrCreateHistory().supersededRunNanos = 0;
+      tasks.defer(task, tasks.getRemainingHoldNanos(now) + PUBLICATION_MARGIN_NANOS);
     } else if (!leases.tryAdmit(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
@@ -115,6 +122,18 @@ final class TaskStarter {
       queue.recordStart(function.getMeanComputeNanos());
       leases.grant(task, record, computation, offer, now);
     }
+  }
+
+  /**
+   * Whether the task keeps missing, and a run like its last would end after the long hold. That run
+   * would still have its slot when the next hold begins.
+   */
+  private boolean wouldOutlastHold(Task task, long now) {
+    if (task.history == null || task.history.missCount < 2) {
+      return false;
+    }
+    long remainingNanos = tasks.getRemainingHoldNanos(now);
+    return remainingNanos > 0 && remainingNanos < task.history.supersededRunNanos;
   }
 
   /** Returns the task's record, or null after taking the task out of the queue. */

@@ -544,6 +544,11 @@ final class TaskTable implements InputPublisher.Repairs {
     timers.addTimer(task, delayNanos, () -> enqueue(task, true));
   }
 
+  /** Returns the time until the long hold of the starved facts ends. It is negative afterwards. */
+  long getRemainingHoldNanos(long now) {
+    return causes.getLongHoldEndNanos() - now;
+  }
+
   /** A write of the fact has applied. */
   void onFactApplied(long hash) {
     Task task = tasks.get(hash);

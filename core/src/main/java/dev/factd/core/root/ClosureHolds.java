@@ -16,7 +16,7 @@ public final class ClosureHolds {
   /** Two such holds in a row end before a client's default timeout, which a publisher needs. */
   public static final long SHORT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  public static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.MAX_HOLD_MILLIS);
+  static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.MAX_HOLD_MILLIS);
 
   /** A leader repeats its report several times within this time. */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

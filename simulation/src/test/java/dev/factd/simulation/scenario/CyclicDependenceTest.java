@@ -1,7 +1,5 @@
 package dev.factd.simulation.scenario;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.KeyKind.KEY_KIND_EVIDENCE;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
@@ -16,6 +14,8 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,8 +69,18 @@ class CyclicDependenceTest {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("mode", 0);
       Stream<Program.Step> branches =
-          IntStream.range(0, 130).mapToObj(index -> new Program.Branch(Key.ofEvidence("mode"), Key.ofEvidence("old" + index), Key.ofEvidence("new" + index)));
-      context.defineFact("basket", createProgram(Stream.concat(branches, Stream.of(new Program.Read(Key.ofFact("order")))).toArray(Program.Step[]::new)));
+          IntStream.range(0, 130)
+              .mapToObj(
+                  index ->
+                      new Program.Branch(
+                          Key.ofEvidence("mode"),
+                          Key.ofEvidence("old" + index),
+                          Key.ofEvidence("new" + index)));
+      context.defineFact(
+          "basket",
+          createProgram(
+              Stream.concat(branches, Stream.of(new Program.Read(Key.ofFact("order"))))
+                  .toArray(Program.Step[]::new)));
       context.defineFact("order", Key.ofFact("basket"));
       context.startWorker();
       context.waitForStatus("order", FACT_STATUS_FAILED);

@@ -79,7 +79,9 @@ class MemoryLimitsTest {
   }
 
   private static Key[] createRateKeys(int count) {
-    return IntStream.range(0, count).mapToObj(index -> Key.ofEvidence("r" + index)).toArray(Key[]::new);
+    return IntStream.range(0, count)
+        .mapToObj(index -> Key.ofEvidence("r" + index))
+        .toArray(Key[]::new);
   }
 
   /** The record alone fits into what its definition has reserved. */

@@ -190,22 +190,54 @@ class StarvationTest {
   void slowFunctionWithOneSlotCommitsInTheSecondLongHold(int computeMillis) {
     try (TestCluster context = new TestCluster(1)) {
       defineFact(context, "risk", computeMillis, Key.ofEvidence("rate"));
-      Worker.Settings settings =
-          new Worker.Settings(
-              "worker",
-              context.functionVersions,
-              TestCluster.LEASE_MILLIS,
-              300_000,
-              1,
-              true,
-              true,
-              false);
-      new Worker(context.cluster, context.catalog, settings);
+      startWorkerWithOneSlot(context);
       context.waitUntilValid("risk");
 
       assertThat(runChurn(context, 120, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
           .isLessThan(3_000 + 2 * 16_000);
     }
+  }
+
+  @Test
+  void slowFunctionWithOneSlotCommitsIfAnotherKeyMadeItStale() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFact(context, "risk", 14_000, Key.ofEvidence("price"), Key.ofEvidence("rate"));
+      startWorkerWithOneSlot(context);
+      context.waitUntilValid("risk");
+      context.putEvidence("price", 2);
+      context.runFor(100);
+
+      assertThat(runChurn(context, 120, List.of("risk"), _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(3_000 + 2 * 16_000);
+    }
+  }
+
+  @Test
+  void slowChainWithOneSlotCommits() {
+    try (TestCluster context = new TestCluster(1)) {
+      defineFact(context, "level/0", 7_500, Key.ofEvidence("rate"));
+      List<String> keys = defineChain(context, 2, 7_500);
+      startWorkerWithOneSlot(context);
+      context.waitUntilValid(keys.getLast());
+
+      assertThat(runChurn(context, 180, keys, _ -> List.of("rate")).longestGapMillis)
+          .isLessThan(60_000);
+    }
+  }
+
+  private static void startWorkerWithOneSlot(TestCluster context) {
+    new Worker(
+        context.cluster,
+        context.catalog,
+        new Worker.Settings(
+            "worker",
+            context.functionVersions,
+            TestCluster.LEASE_MILLIS,
+            300_000,
+            1,
+            true,
+            true,
+            false));
   }
 
   /** Only facts of different chains are slow, one at each depth. */

@@ -1,8 +1,8 @@
 package dev.factd.core.repair.index;
 
-import dev.factd.core.table.MemorySize;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.table.MemorySize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
