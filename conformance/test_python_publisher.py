@@ -16,7 +16,7 @@ from factd.publisher import _Sender
 from factd.v1.common_pb2 import ErrorCode
 from factd.v1.evidence_pb2 import WriteOutcome, WriteRequest, WriteRequests, WriteResponse, WriteResponses
 from fakes import FakeNode
-from harness import wait_until
+from harness import TIMEOUT_S, wait_until
 
 VALUE_BYTES = 100_000
 
@@ -60,6 +60,11 @@ class ManualStream:
             self.sender._expire_values(1)
 
     def answer_writes(self) -> None:
+        with self.sender._lock:
+            self.send_responses()
+            self.end_interval()
+
+    def send_responses(self) -> None:
         responses = WriteResponses(
             responses=[
                 WriteResponse(outcome=WriteOutcome.WRITE_OUTCOME_APPLIED, sequence=write.id.sequence)
@@ -67,7 +72,6 @@ class ManualStream:
             ]
         )
         self.sender.on_response(cast(Stream, self), responses.SerializeToString())
-        self.end_interval()
 
     def list_indexes(self) -> list[int]:
         return [int(write.changes[0].put.value) for write in self.writes]
@@ -145,6 +149,16 @@ def test_flush_reports_an_unknown_outcome_instead_of_an_earlier_refusal(stream: 
 
     with pytest.raises(UnknownOutcomeError, match="rate"):
         stream.sender.flush()
+
+
+def test_response_does_not_wait_for_a_publishing_thread(stream: ManualStream) -> None:
+    stream.publish_value("rate", 0)
+
+    with ThreadPoolExecutor() as executor, stream.sender._lock:
+        executor.submit(stream.send_responses).result(TIMEOUT_S)
+
+    wait_until(lambda: not stream.sender._latest_values)
+    stream.sender.flush()
 
 
 def test_held_values_do_not_delay_the_next(node: FakeNode) -> None:

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass
 
 from factd._cluster import Cluster
@@ -116,6 +116,8 @@ class _Sender:
         # For the keys of _latest_values, the attempts that may still apply, including those of replaced values.
         self._unresolved_counts: Counter[LockSet] = Counter()
         self._stream: Stream | None = None
+        # The messages that arrived while the lock was held. Adding one needs no lock.
+        self._responses: deque[tuple[Stream, bytes]] = deque()
         self._next_send_time = 0.0
         self._last_refusal = "no node is reachable"
         self._first_failure: FactdError | None = None
@@ -172,12 +174,23 @@ class _Sender:
 
     def on_end(self, stream: Stream) -> None:
         with self._lock:
+            self._handle_queued_responses()
             self._stream = None
             self._sent_values.clear()
             self._unanswered_bytes = 0
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
-        with self._lock:
+        """Waiting behind many publishing threads for each message would let the responses fall behind."""
+        self._responses.append((stream, payload))
+        if self._lock.acquire(blocking=False):
+            try:
+                self._handle_queued_responses()
+            finally:
+                self._lock.release()
+
+    def _handle_queued_responses(self) -> None:
+        while self._responses:
+            stream, payload = self._responses.popleft()
             for response in WriteResponses.FromString(payload).responses:
                 self._writer.record_revision(response.revision)
                 if value := self._sent_values.pop(response.sequence, None):
@@ -188,6 +201,7 @@ class _Sender:
 
     def on_permanent_error(self, error: PermanentError) -> None:
         with self._lock:
+            self._handle_queued_responses()
             self._stop_error = self._stop_error or error
             for value in list(self._latest_values.values()):
                 self._fail_value(value, error)
@@ -249,6 +263,7 @@ class _Sender:
         while not self._stop_error:
             with self._lock:
                 self._condition.wait_for(lambda: self._latest_values or self._stop_error)
+                self._handle_queued_responses()
                 now = time.monotonic()
                 if now >= expiry_check_time:
                     expiry_check_time = now + _EXPIRY_CHECK_INTERVAL_S
