@@ -1,6 +1,6 @@
 # With both layout files damaged, the advised remedy recomputed every fact
 
-**Found by** an independent tester (a model) as a lead, and reproduced on real processes.
+**Found by** a developer (a model), who followed an unconfirmed lead and reproduced it on real processes.
 
 **Symptom.** After a restart of all nodes, the one whose two files were damaged reported that its directory was new, and advised `--trust-disk`. The manual says that this starts no epoch,
 but the directory had data, so it did. No write was lost. A single node, and three nodes whose files were all damaged, started by themselves.

@@ -1,6 +1,6 @@
 # A healthy node logged "failed to persist term"
 
-**Found by** an independent tester (a model) as a lead. It showed at the first start of two nodes with one replica, and for each group of a single node with `--trust-disk`.
+**Found by** a developer (a model), who followed an unconfirmed lead. It showed at the first start of two nodes with one replica, and for each group of a single node with `--trust-disk`.
 
 **Cause.** SOFAJRaft elects a lone voter as soon as it starts. `TermStorage` prevents that until the replica has rejoined, by reporting its vote as not stored, which the library logs as an error.
 

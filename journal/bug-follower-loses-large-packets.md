@@ -1,6 +1,6 @@
 # A node that led nothing lost large packets unnoticed
 
-**Found by** an independent tester (a model) as a lead, and reproduced with a proxy that stalled each peer connection of a root learner at its first read above 1,400 bytes.
+**Found by** a developer (a model), who followed an unconfirmed lead and reproduced it with a proxy that stalled each peer connection of a root learner at its first read above 1,400 bytes.
 
 **Symptom.** After definitions of 3 KB, every `explain` of them on that node failed. The node was ready, and `factd status` reported either nothing about it or slow responses.
 Only a large evidence write made it not ready.

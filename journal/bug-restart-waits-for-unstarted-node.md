@@ -1,6 +1,6 @@
 # Restarted voters waited for a node that had never started
 
-**Found by** a developer (a model), by reading, and then reproduced on real processes. The [wait for learners](bug-r1-dropped-nodes.md) had introduced the bug, so no release has it.
+**Found by** a developer (a model), who followed an unconfirmed lead and reproduced it on real processes. The [wait for learners](bug-r1-dropped-nodes.md) had introduced the bug, so no release has it.
 
 **Symptom.** `factd node add` named a node that never started, as with a wrong address. After the next restart of all three nodes, they waited for it. Only its start or `--trust-disk` ended the wait.
 
