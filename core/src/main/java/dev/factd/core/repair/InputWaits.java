@@ -38,6 +38,7 @@ final class InputWaits {
   private static final long HINT_WATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FULL_LOG_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long EVIDENCE_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /**
@@ -135,6 +136,9 @@ final class InputWaits {
     if (attempt != null && !attempt.requiredInputs.isEmpty()) {
       isConfirmed = inheritCause(task, attempt, blocker);
       if (blocker != null && blocker.isBlocked()) {
+        if (log.isFull()) {
+          scheduleRecheck(task, FULL_LOG_RECHECK_NANOS);
+        }
         tasks.recordBlockedRun(task, attempt, blocker);
       }
     }
@@ -224,6 +228,10 @@ final class InputWaits {
 
   /** Tasks share an input's status, which may be older than this task's run. */
   private boolean mayInheritCause(Task task, Attempt attempt, RequestedInput input) {
+    // All readers of an input hear of it in one step, and a withdrawal logs the whole record.
+    if (log.isFull() && attempt.failure == null && attempt.undefinedFactHash == 0) {
+      return false;
+    }
     if (checkCause(task, attempt, input) >= attempt.firstRevision) {
       return true;
     }

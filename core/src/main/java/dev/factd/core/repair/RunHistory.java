@@ -163,11 +163,16 @@ final class RunHistory {
     }
   }
 
-  /** Returns whether the keys that the fact passes on to its own readers may have changed. */
+  /**
+   * Returns whether the keys that the fact passes on to its own readers may have changed. If the
+   * log is full, they are not logged, and the caller must repeat the call.
+   */
   boolean recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
     RunReads previous = readsByHash.get(task.hash);
     recordSettledRun(task, attempt, blocker.getReadKeys(), false);
-    logSettledRun(task, blocker.getStatus() != InputStatus.INPUT_STATUS_BLOCKED);
+    if (!term.log().isFull()) {
+      logSettledRun(task, blocker.getStatus() != InputStatus.INPUT_STATUS_BLOCKED);
+    }
     return !previous.equals(readsByHash.get(task.hash));
   }
 

@@ -211,6 +211,7 @@ final class TaskLimiter {
     for (int count = 0;
         count < MAX_EVICTIONS_PER_TICK
             && keptCount < MAX_EVICTION_CANDIDATE_COUNT
+            && !term.log().isFull()
             && !isBelow(LOOKUP_LEVEL)
             && hasSpareInactiveTasks()
             && !hasMinimumShare();

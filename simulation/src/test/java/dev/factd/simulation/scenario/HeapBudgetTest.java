@@ -238,6 +238,39 @@ class HeapBudgetTest {
     }
   }
 
+  /** A withdrawal logs the whole record, and the log may have 2 MiB of unapplied entries. */
+  @Test
+  void readersOfAFailedInputAreWithdrawnAsTheLogHasRoom() {
+    try (TestCluster context = new TestCluster(1)) {
+      int quoteCount = 100;
+      context.defineFact(
+          "base",
+          new Program(
+              TestCluster.FUNCTION,
+              List.of(new Program.FailIf(Key.ofEvidence("rate"), 13)),
+              1_000,
+              0));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      List<String> keys = defineQuotes(context, quoteCount, Key.ofFact("base"));
+      keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+      setHeapBytes(context, 64 << 20);
+      context.putEvidence("rate", 13);
+      Job failingJob = worker.takeJob();
+      // By then each quote has run, and waits for the base as a required input.
+      context.runFor(15_000);
+      context.network.setSendDelay(SHARD_LEADER, SECOND / 50);
+
+      var _ = worker.startCommit(failingJob);
+      context.waitUntil(() -> getLeaderStatus(context).getFunctions(0).getFailedCount() > 1);
+
+      assertThat(getLeaderStatus(context).getFunctions(0).getFailedCount())
+          .isLessThan(quoteCount / 4);
+      context.runFor(2_000);
+      assertThat(keys).allMatch(key -> context.collectNotices(key).getLast().getIsWithdrawn());
+    }
+  }
+
   @Test
   void unfinishedWritesTakeAnEighthOfTheHeap() {
     try (TestCluster context = new TestCluster(1)) {
