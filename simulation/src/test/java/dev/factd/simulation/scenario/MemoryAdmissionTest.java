@@ -1,18 +1,24 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each node has a memory limit that its tables count against, and none may exceed it. */
 class MemoryAdmissionTest {
@@ -177,6 +184,81 @@ class MemoryAdmissionTest {
       context.runFor(10_000);
       context.putEvidence("fee", 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Before a shard has commits, the forecast counts 192 bytes for each",
+      withExceptions = OpenBugException.class)
+  void factsThatAreAdmittedBeforeAnyCommitGetTheirValues() {
+    try (TestCluster context = new TestCluster(8)) {
+      limitMemory(context, 3, 4_000_000);
+      Program program = createProgram(30);
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 20_000; index += 100) {
+                  context.waitFor(startDefines(context, index, 100, program));
+                  context.runFor(100);
+                }
+              })
+          .hasMessageContaining("short of memory");
+
+      context.startWorker();
+      context.runFor(30_000);
+
+      assertBugIsFixed(() -> assertThat(getStaleCount(context)).isZero());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Withdrawals fragment a table by less than a compaction needs, up to the last level",
+      withExceptions = OpenBugException.class)
+  void fullNodeRepairsItsFactsAfterAllHaveFailed() {
+    try (TestCluster context = new TestCluster(9)) {
+      context.putEvidence("rate", 11);
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(12)));
+      context.startWorker();
+      context.runFor(20_000);
+      limitMemory(context, 3, limitBytes);
+      limitBytes = (long) (limitBytes * peakUtilization / 0.90);
+      context.runFor(500);
+      peakUtilization = 0;
+
+      context.putEvidence("rate", 13);
+      context.runFor(5_000);
+      context.putEvidence("rate", 2);
+      context.runFor(15_000);
+
+      assertThat(peakUtilization).isLessThan(1);
+      assertBugIsFixed(() -> assertThat(getStaleCount(context)).isZero());
+    }
+  }
+
+  /** The program fails while "rate" is 13. It reads {@code keyCount} further keys before that. */
+  private static Program createProgram(int keyCount) {
+    List<Program.Step> steps = new ArrayList<>();
+    for (int index = 0; index < keyCount; index++) {
+      steps.add(new Program.FailIf(Key.ofEvidence("r" + index), 13));
+    }
+    steps.add(new Program.FailIf(Key.ofEvidence("rate"), 13));
+    return new Program(TestCluster.FUNCTION, steps, 1_000, 0);
+  }
+
+  private static CompletableFuture<?> startDefines(
+      TestCluster context, int firstIndex, int count, Program program) {
+    DefineRequest.Builder request = DefineRequest.newBuilder();
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      Definition definition =
+          context.catalog.createDefinition("quote/" + index, program, List.of());
+      context.catalog.addInitialDefinition(definition);
+      request.addDefinitions(definition);
+    }
+    return context.getApi(0).define(request.build(), Cancellation.NONE);
+  }
+
+  private static long getStaleCount(TestCluster context) {
+    return context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getLeader().getStaleCount();
   }
 
   private void limitMemory(TestCluster context, int nodeCount, long byteCount) {
