@@ -1,5 +1,6 @@
 package dev.factd.transport;
 
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,11 +15,19 @@ final class BulkFailures {
 
   private static final int MAX_DOUBLING_COUNT = 6;
 
+  /** A node that was paused sees the closed connections within this time. */
+  private static final long INTERRUPTION_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private int failureCount;
   private long retryNanos;
+  private OptionalLong interruptionNanos = OptionalLong.empty();
 
   /** Records that a connection of the bulk lane has closed after its handshake. */
   synchronized void recordFailure(long nowNanos) {
+    if (interruptionNanos.isPresent()
+        && nowNanos - interruptionNanos.getAsLong() < INTERRUPTION_MARGIN_NANOS) {
+      return;
+    }
     failureCount++;
     int doublingCount = Math.clamp(failureCount - (long) MIN_FAILURE_COUNT, 0, MAX_DOUBLING_COUNT);
     retryNanos = nowNanos + (MIN_BACKOFF_NANOS << doublingCount);
@@ -27,6 +36,16 @@ final class BulkFailures {
   /** Call it when the control lane connects: the earlier failures concerned the whole link. */
   synchronized void clear() {
     failureCount = 0;
+  }
+
+  /** Records that the whole link is silent. After 3 to 4 s, that closes only an idle bulk lane. */
+  synchronized void recordInterruption(long nowNanos) {
+    interruptionNanos = OptionalLong.of(nowNanos);
+    failureCount = 0;
+  }
+
+  synchronized boolean hasFailure() {
+    return failureCount > 0;
   }
 
   synchronized boolean isFailing(long nowNanos) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class FrameRouter implements RouteTable.Links {
   private static final Logger LOG = LoggerFactory.getLogger(FrameRouter.class);
   private static final int PROBE_BYTES = 1 + Long.BYTES;
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final int nodeId;
   private final long processId;
@@ -28,6 +30,7 @@ final class FrameRouter implements RouteTable.Links {
       new AtomicReferenceArray<>(Frame.CHANNEL_COUNT);
   private final Map<Integer, RoundTripEstimate> roundTrips = new ConcurrentHashMap<>();
   private final AtomicLong currentTick = new AtomicLong();
+  private long tickNanos = System.nanoTime();
   private volatile Set<Integer> droppedNodeIds = Set.of();
   private volatile long delayNanos;
   private volatile Set<Integer> delayedNodeIds = Set.of();
@@ -60,10 +63,24 @@ final class FrameRouter implements RouteTable.Links {
   void tick() {
     try {
       routes.tick();
+      recordInterruptions();
       sampleRoundTrips(currentTick.incrementAndGet());
     } catch (RuntimeException e) {
       // The scheduler would silently end the ticks, and with them all failure detection.
       LOG.error("A tick of the route table failed", e);
+    }
+  }
+
+  /** Keeps a pause of either node, or of the link, from counting as a loss of large packets. */
+  private void recordInterruptions() {
+    long now = System.nanoTime();
+    boolean wasPaused = now - tickNanos >= MIN_PAUSE_NANOS;
+    tickNanos = now;
+    for (Peer peer : peers.getPeers()) {
+      BulkFailures failures = peer.getBulkFailures();
+      if (wasPaused || (failures.hasFailure() && routes.isSilent(peer.getNodeId()))) {
+        failures.recordInterruption(now);
+      }
     }
   }
 

@@ -29,6 +29,10 @@ final class PeerTable {
     return peers.get(nodeId);
   }
 
+  Iterable<Peer> getPeers() {
+    return peers.values();
+  }
+
   boolean isConnected(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer != null && peer.isConnected();

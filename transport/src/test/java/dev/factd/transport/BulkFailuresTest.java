@@ -20,4 +20,18 @@ final class BulkFailuresTest {
     failures.clear();
     assertThat(failures.isFailing(0)).isFalse();
   }
+
+  @Test
+  void failuresAroundAnInterruptionDoNotCount() {
+    BulkFailures failures = new BulkFailures();
+    failures.recordFailure(0);
+    failures.recordInterruption(1);
+    failures.recordFailure(2);
+
+    long laterNanos = SECONDS.toNanos(2);
+    failures.recordFailure(laterNanos);
+    assertThat(failures.isFailing(laterNanos)).isFalse();
+    failures.recordFailure(laterNanos);
+    assertThat(failures.isFailing(laterNanos)).isTrue();
+  }
 }
