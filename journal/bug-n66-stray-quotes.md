@@ -18,4 +18,5 @@ and last lines are compared now, and in a tab-separated file any quoted cell wit
 
 **What a third tester (a model) found.** The exemption for two columns let `key,value` files with two stray marks import as one record. It now applies only if
 a space follows the comma of the last line, and that line shares no prefix of three characters with the key. Such rows as `tv, Monitor 27"` after `lamp, "Aurora` cannot be told
-from an address, and still merge. The test is `AmbiguousFileTest.refusesStrayQuotationMarksInTheValuesOfTwoColumns`.
+from an address, and still merge. So do rows after an unclosed value that has a comma. A fourth tester (a model) found that valid JSON was now refused,
+so a cell with an escaped quotation mark is exempt again. The test is `AmbiguousFileTest.refusesStrayQuotationMarksInTheValuesOfTwoColumns`.

@@ -63,19 +63,24 @@ final class CsvShapeChecker {
       return countDelimiters(cells.get(column)) > 0
           && (delimiter == '\t' || countDelimiters(lines.getLast()) == column);
     }
-    // Commas are common in a text of several lines, so their counts must fit exactly. One in the
-    // last line proves nothing if a space follows it, unless that line begins like the row's key,
-    // or the quotes are ditto marks.
-    boolean isProse =
-        cells.size() == 2
-            && column == 1
-            && !lines.getFirst().isEmpty()
-            && lines.getLast().contains(", ")
-            && Strings.commonPrefix(cells.getFirst(), lines.getLast()).length()
-                < MIN_KEY_PREFIX_LENGTH;
-    return !isProse
+    // Commas are common in a text of several lines, so their counts must fit exactly.
+    return !(cells.size() == 2 && column == 1 && isText(cells.getFirst(), lines))
         && countDelimiters(lines.getFirst()) == cells.size() - 1 - column
         && countDelimiters(lines.getLast()) == column;
+  }
+
+  /**
+   * Whether a value beside its {@code key} is one text, although its last line may have a comma.
+   */
+  private static boolean isText(String key, List<String> lines) {
+    // An empty first line is the form of two ditto marks.
+    if (lines.getFirst().isEmpty()) {
+      return false;
+    }
+    // Whoever has escaped a quotation mark, as in JSON, has quoted the cell on purpose.
+    return lines.stream().anyMatch(line -> line.contains("\""))
+        || (lines.getLast().contains(", ")
+            && Strings.commonPrefix(key, lines.getLast()).length() < MIN_KEY_PREFIX_LENGTH);
   }
 
   private int countDelimiters(String text) {

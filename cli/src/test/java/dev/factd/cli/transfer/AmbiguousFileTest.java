@@ -201,6 +201,13 @@ class AmbiguousFileTest {
   }
 
   @Test
+  void jsonWithACommaInItsLastLineIsOneValue() throws IOException {
+    String json = "{\n\"a\":1,\"b\":2}";
+    assertThat(readEvidence("key,value\nfees,\"" + json.replace("\"", "\"\"") + "\"\n"))
+        .containsExactly("fees=" + json);
+  }
+
+  @Test
   void uneditedExportOfAnEarlierReleaseImportsWithoutOptions() throws IOException {
     String text = EXPORT_HEADER + "\"Key\",\"#SALE\",,\n\"Total oil\",\" \",,\n\"b\",,,\"aGk=\"\n";
     assertThat(readEvidence(text.replace("\n", "\r\n")))
