@@ -126,9 +126,7 @@ final class CommitWriter {
   /** Returns what {@code next} adds to a node. If {@code isWide}, its closure is a new segment. */
   private MemorySize computeGrowth(
       FactRecord stored, FactRecord next, byte[] closureEncoding, boolean isWide) {
-    MemorySize growth =
-        MemorySize.ofRecord(next.getBytes().length)
-            .minus(MemorySize.ofRecord(stored.getBytes().length));
+    MemorySize growth = MemorySize.ofRecordChange(stored.getBytes().length, next.getBytes().length);
     if (isWide) {
       // A wide commit refers to its own segment only.
       Closure previous = stored.getListedClosure();

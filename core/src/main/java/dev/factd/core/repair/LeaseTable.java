@@ -227,7 +227,7 @@ final class LeaseTable {
   /** Ends a lease, and repeats its run when the nodes' next reports may show enough memory. */
   void deferForMemory(ActiveLease lease, Outcome cause) {
     release(lease, cause);
-    tasks.defer(lease.task, MEMORY_RETRY_NANOS);
+    tasks.deferAsRetry(lease.task, MEMORY_RETRY_NANOS);
   }
 
   /**

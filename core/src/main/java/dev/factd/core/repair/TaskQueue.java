@@ -34,10 +34,19 @@ final class TaskQueue {
 
   /** A task may be added again while it is queued. It is returned once. */
   void addTask(Task task) {
+    selectPolicy(task).addRepair(task);
+  }
+
+  /** See {@link RepairPolicy#addRetry}. */
+  void addRetry(Task task) {
+    selectPolicy(task).addRetry(task);
+  }
+
+  private RepairPolicy<Task> selectPolicy(Task task) {
     Group group = groupsById.computeIfAbsent(task.function.getWorkerGroupId(), Group::new);
     task.queuedGroupId = group.id;
-    group.policy.addRepair(task);
     groups.addMember(group);
+    return group.policy;
   }
 
   /**

@@ -544,6 +544,19 @@ final class TaskTable implements InputPublisher.Repairs {
     timers.addTimer(task, delayNanos, () -> enqueue(task, true));
   }
 
+  /** Like {@link #defer}, but the task then shares the slot time of the failed facts' retries. */
+  void deferAsRetry(Task task, long delayNanos) {
+    setState(task, Task.State.DEFERRED);
+    timers.addTimer(task, delayNanos, () -> enqueueRetry(task));
+  }
+
+  private void enqueueRetry(Task task) {
+    setState(task, Task.State.QUEUED);
+    task.isExpedited = false;
+    queue.addRetry(task);
+    listener.onTaskQueued();
+  }
+
   /** Returns the time until the long hold of the starved facts ends. It is negative afterwards. */
   long getRemainingHoldNanos(long now) {
     return causes.getLongHoldEndNanos() - now;

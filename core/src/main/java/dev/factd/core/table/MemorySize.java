@@ -9,6 +9,14 @@ public record MemorySize(long heapBytes, long offHeapBytes) {
     return length > RecordHeap.MAX_CELL_BYTES ? new MemorySize(length, 0) : ofOffHeap(length);
   }
 
+  /** Returns what a record adds by changing its length. That is nothing if it keeps its cell. */
+  public static MemorySize ofRecordChange(int previousLength, int length) {
+    boolean keepsCell =
+        length <= RecordHeap.MAX_CELL_BYTES
+            && RecordHeap.getCellBytes(length) == RecordHeap.getCellBytes(previousLength);
+    return keepsCell ? ZERO : ofRecord(length).minus(ofRecord(previousLength));
+  }
+
   public static MemorySize ofOffHeap(long offHeapBytes) {
     return new MemorySize(0, offHeapBytes);
   }

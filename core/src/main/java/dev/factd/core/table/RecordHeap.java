@@ -60,8 +60,6 @@ final class RecordHeap {
     final Allocation allocation;
     final long address;
     int cellBytes;
-    // A cell's share of the page, which includes the remainder that fits no cell.
-    int cellShareBytes;
     int liveCount;
     int unusedOffset;
     // The offset of the first freed cell, which holds that of the next; -1 ends the list.
@@ -115,18 +113,50 @@ final class RecordHeap {
       page.unusedOffset += page.cellBytes;
     }
     page.liveCount++;
-    page.allocation.liveBytes += page.cellShareBytes;
-    liveCellBytes += page.cellShareBytes;
-    return overwrite(page.address + cell, source, offset, length);
+    addLiveBytes(page.allocation, getCellShareBytes(length));
+    return copyToCell(page.address + cell, source, offset, length);
   }
 
-  /** Whether {@link #overwrite} can put an array of this length in the handle's cell. */
-  static boolean fitsCell(long handle, int length) {
-    return handle > 0 && getCellBytes((int) (handle >>> LENGTH_SHIFT)) == getCellBytes(length);
+  /**
+   * Whether {@link #overwrite} should put an array of this length in the handle's cell. A shorter
+   * array stays there if a smaller cell would need an allocation, which no admission has covered.
+   */
+  boolean shouldReuseCell(long handle, int length) {
+    if (handle <= 0) {
+      return false;
+    }
+    int cellBytes = getCellBytes(length);
+    if (cellBytes == getCellBytes(getLength(handle))) {
+      return true;
+    }
+    int currentCellBytes = getPage(handle).cellBytes;
+    return cellBytes == currentCellBytes
+        || (cellBytes < currentCellBytes && !hasFreeCell(cellBytes));
+  }
+
+  private boolean hasFreeCell(int cellBytes) {
+    SizeClass sizeClass = sizeClasses[cellBytes / 8];
+    return !emptyPages.isEmpty()
+        || (sizeClass != null
+            && (!sizeClass.partialPages.isEmpty()
+                || (sizeClass.currentPage != null && !sizeClass.currentPage.isFull())));
   }
 
   /** Reuses a cell, which saves a cache miss, and returns its new handle. */
   long overwrite(long handle, byte[] source, int offset, int length) {
+    if (getCellBytes(length) != getCellBytes(getLength(handle))) {
+      addLiveBytes(
+          getAllocation(handle), getCellShareBytes(length) - getCellShareBytes(getLength(handle)));
+    }
+    return copyToCell(handle, source, offset, length);
+  }
+
+  private void addLiveBytes(Allocation allocation, int byteCount) {
+    allocation.liveBytes += byteCount;
+    liveCellBytes += byteCount;
+  }
+
+  private long copyToCell(long handle, byte[] source, int offset, int length) {
     MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, getAddress(handle), length);
     Reference.reachabilityFence(this);
     return (long) length << LENGTH_SHIFT | getAddress(handle);
@@ -136,12 +166,16 @@ final class RecordHeap {
     return handle & ((1L << LENGTH_SHIFT) - 1);
   }
 
+  private static int getLength(long handle) {
+    return (int) (handle >>> LENGTH_SHIFT);
+  }
+
   /** The caller must not modify the result. */
   byte[] load(long handle) {
     if (handle < 0) {
       return largeArrays[(int) handle];
     }
-    byte[] bytes = new byte[(int) (handle >>> LENGTH_SHIFT)];
+    byte[] bytes = new byte[getLength(handle)];
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), bytes, 0, bytes.length);
     Reference.reachabilityFence(this);
     return bytes;
@@ -174,15 +208,14 @@ final class RecordHeap {
       return;
     }
     long address = getAddress(handle);
-    Allocation allocation = getAllocation(handle);
-    Page page = allocation.pages[(int) ((address - allocation.memory.address()) / PAGE_BYTES)];
+    Page page = getPage(handle);
+    Allocation allocation = page.allocation;
     SizeClass sizeClass = sizeClasses[page.cellBytes / 8];
     boolean wasFull = page.isFull();
     ALL.set(ValueLayout.JAVA_INT, address, page.freeOffset);
     page.freeOffset = (int) (address - page.address);
     page.liveCount--;
-    allocation.liveBytes -= page.cellShareBytes;
-    liveCellBytes -= page.cellShareBytes;
+    addLiveBytes(allocation, -getCellShareBytes(getLength(handle)));
     if (allocation.isEvacuating) {
       releaseIfEmpty(allocation);
       return;
@@ -196,6 +229,12 @@ final class RecordHeap {
     } else if (wasFull) {
       sizeClass.partialPages.add(page);
     }
+  }
+
+  private Page getPage(long handle) {
+    Allocation allocation = getAllocation(handle);
+    long offset = getAddress(handle) - allocation.memory.address();
+    return allocation.pages[(int) (offset / PAGE_BYTES)];
   }
 
   private Allocation getAllocation(long handle) {
@@ -221,13 +260,19 @@ final class RecordHeap {
   /** Selects the emptiest allocations for release. */
   void startEvacuation() {
     List<Allocation> candidates = new ArrayList<>(allocations);
-    candidates.sort(Comparator.comparingDouble(Allocation::getUtilization));
+    candidates.removeIf(allocation -> allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR);
+    // The newest one is still being filled. Its records would only move to another new one, and
+    // could use up the budget of every evacuation.
+    Allocation newest = allocations.getLast();
+    candidates.sort(
+        Comparator.comparing(
+                (Allocation allocation) -> allocation.equals(newest) && allocation.liveBytes > 0)
+            .thenComparingDouble(Allocation::getUtilization));
     // An evacuation may allocate all that it moves before it releases any memory.
     long pageBytes = (long) pageCount * PAGE_BYTES;
     long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / SLACK_DIVISOR;
     for (Allocation allocation : candidates) {
-      if ((isEvacuating() && allocation.liveBytes > budgetBytes)
-          || allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR) {
+      if (isEvacuating() && allocation.liveBytes > budgetBytes) {
         break;
       }
       budgetBytes -= allocation.liveBytes;
@@ -258,9 +303,17 @@ final class RecordHeap {
   }
 
   /** Rounds up to 8 bytes, or to between 1/32 and 1/16 of the length if that is more. */
-  private static int getCellBytes(int length) {
+  static int getCellBytes(int length) {
     int step = Math.max(8, Integer.highestOneBit(length) / 16);
     return (length + step - 1) & -step;
+  }
+
+  /**
+   * Returns the live bytes of an array: its smallest cell, with that cell's share of the page's
+   * remainder. The rest of a larger cell counts as free, so that an evacuation reclaims it.
+   */
+  private static int getCellShareBytes(int length) {
+    return PAGE_BYTES / (PAGE_BYTES / getCellBytes(length));
   }
 
   private Page findPage(int cellBytes) {
@@ -291,7 +344,6 @@ final class RecordHeap {
     }
     Page page = emptyPages.removeLast();
     page.cellBytes = cellBytes;
-    page.cellShareBytes = PAGE_BYTES / (PAGE_BYTES / cellBytes);
     page.unusedOffset = 0;
     page.freeOffset = -1;
     return page;

@@ -144,7 +144,7 @@ public final class RecordTable {
   public void put(long hash, byte[] source, int offset, int length) {
     preserveOriginal(hash);
     long handle = handles.get(hash);
-    if (RecordHeap.fitsCell(handle, length)) {
+    if (heap.shouldReuseCell(handle, length)) {
       long stamp = freeLock.writeLock();
       handles.put(hash, heap.overwrite(handle, source, offset, length));
       freeLock.unlockWrite(stamp);

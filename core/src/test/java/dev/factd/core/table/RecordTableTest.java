@@ -195,6 +195,32 @@ class RecordTableTest {
   }
 
   @Test
+  void shorterRecordsAllocateNothingAndACompactionReleasesTheDifference() {
+    int count = 40_000;
+    RecordTable table = new RecordTable(count);
+    long slotBytes = table.getMemorySize().offHeapBytes();
+    IntStream.range(0, count).forEach(index -> table.put(getHash(index), new byte[400]));
+    long fullBytes = table.getMemorySize().offHeapBytes();
+
+    // Every second record first, so that no page becomes empty.
+    for (int firstIndex = 0; firstIndex < 2; firstIndex++) {
+      for (int index = firstIndex; index < count; index += 2) {
+        table.put(getHash(index), Arrays.copyOf(Ints.toByteArray(index), 200));
+      }
+      assertThat(table.getMemorySize().offHeapBytes()).isEqualTo(fullBytes);
+    }
+    for (int step = 0; step < 1_000 && table.needsCompaction(); step++) {
+      table.compact(count);
+    }
+
+    assertThat(table.needsCompaction()).isFalse();
+    assertThat(table.getMemorySize().offHeapBytes() - slotBytes).isLessThan(count * 200L * 11 / 10);
+    for (int index = 0; index < count; index++) {
+      assertThat(table.get(getHash(index))).isEqualTo(Arrays.copyOf(Ints.toByteArray(index), 200));
+    }
+  }
+
+  @Test
   void compactionReleasesTheMemoryOfRemovedRecordsWhileAReaderRuns() {
     int count = 40_000;
     RecordTable table = new RecordTable(count);

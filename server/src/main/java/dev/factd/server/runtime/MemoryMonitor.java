@@ -25,6 +25,12 @@ final class MemoryMonitor {
   /** Thread stacks, and the collector's and malloc's own memory, which no memory pool reports. */
   private static final long MAX_UNREPORTED_BYTES = 128L << 20;
 
+  /**
+   * Netty allocates its buffers in chunks of 2 MiB, at any level. With a small limit, two of them
+   * exceed what is left above the highest level.
+   */
+  private static final long BUFFER_RESERVE_BYTES = 4L << 20;
+
   private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans();
   // It includes the automatic arenas of the tables.
   private final BufferPoolMXBean directPool =
@@ -79,15 +85,17 @@ final class MemoryMonitor {
         computeOffHeapLimitBytes(
             totalBytes - runtimeBytes, heapBytes, softHeapLimitBytes, heapLimitBytes);
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
+    double directUtilization = (double) (directBytes + BUFFER_RESERVE_BYTES) / lowerLimitBytes;
     requestCollection(
-        Math.max((double) maxHeapBytes / heapLimitBytes, (double) directBytes / lowerLimitBytes),
+        Math.max((double) maxHeapBytes / heapLimitBytes, directUtilization),
         directBytes - tableSize.offHeapBytes(),
         lowerLimitBytes);
     return List.of(
         createLimit(MemoryLimit.Kind.KIND_HEAP, heapBytes, heapLimitBytes).toBuilder()
             .setUnconfirmedBytes(maxHeapBytes - heapBytes)
             .build(),
-        createLimit(MemoryLimit.Kind.KIND_DIRECT, directBytes, directLimitBytes),
+        createLimit(
+            MemoryLimit.Kind.KIND_DIRECT, directBytes + BUFFER_RESERVE_BYTES, directLimitBytes),
         createLimit(MemoryLimit.Kind.KIND_TOTAL, directBytes, offHeapLimitBytes));
   }
 

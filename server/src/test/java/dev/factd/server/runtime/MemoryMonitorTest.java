@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +43,15 @@ class MemoryMonitorTest {
         .atMost(Duration.ofSeconds(60))
         .pollInSameThread()
         .until(() -> !monitor.measureMemory(MemorySize.ZERO).isEmpty() && table.refersTo(null));
+  }
+
+  @Test
+  void directMemoryCountsWithAReserveForNetworkBuffers() {
+    List<MemoryLimit> limits = new MemoryMonitor(64L << 20).measureMemory(MemorySize.ZERO);
+
+    assertThat(limits.get(1).getKind()).isEqualTo(MemoryLimit.Kind.KIND_DIRECT);
+    // The limit of the machine counts the same allocations, and has its own reserve.
+    assertThat(limits.get(1).getUsedBytes() - limits.get(2).getUsedBytes()).isEqualTo(4L << 20);
   }
 
   @Test

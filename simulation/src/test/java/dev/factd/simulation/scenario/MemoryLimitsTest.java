@@ -12,10 +12,15 @@ import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 nears its memory limit. It neither receives the requests nor leads a group. */
@@ -153,6 +158,65 @@ class MemoryLimitsTest {
           worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
       context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
     }
+  }
+
+  /** A run takes the only slot for 0.1 s, and is due again 0.5 s after its deferral. */
+  @Test
+  void runsThatAreDeferredForMemoryDoNotStarveOtherRepairs() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.commitJob(worker.takeJob());
+      for (int index = 0; index < 30; index++) {
+        context.defineFact("quote/" + index, Key.ofEvidence("rate"));
+        worker.commitJob(worker.takeJob());
+      }
+      worker.setCapacity(1);
+      setUsedPercent(context, 97);
+      context.putEvidence("rate", 2);
+
+      Set<String> startedKeys = new HashSet<>();
+      for (int runCount = 0; runCount < 60; runCount++) {
+        Job job = worker.takeJob();
+        startedKeys.add(job.getKey());
+        context.runFor(100);
+        context.waitFor(worker.sendResult(job.createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+      }
+
+      assertThat(startedKeys).hasSize(31);
+    }
+  }
+
+  /** The smallest step between two cell sizes is 8 bytes. */
+  @Test
+  void resultThatGrowsWithinItsCellCommitsAtEveryLevel() {
+    try (TestCluster context = new TestCluster(1)) {
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      for (int zeroCount = 0; zeroCount < 8; zeroCount++) {
+        context.defineFact("quote/" + zeroCount, Key.ofEvidence("rate"));
+        commitWithLeadingZeros(context, worker, worker.takeJob(), zeroCount);
+      }
+      context.putEvidence("rate", 1);
+      List<Job> jobs = Stream.generate(worker::takeJob).limit(8).toList();
+      setUsedPercent(context, 97);
+
+      List<Outcome> outcomes = new ArrayList<>();
+      for (Job job : jobs) {
+        int zeroCount = Integer.parseInt(job.getKey().substring("quote/".length()));
+        outcomes.add(commitWithLeadingZeros(context, worker, job, zeroCount + 2));
+      }
+
+      assertThat(outcomes).containsOnly(Outcome.OUTCOME_ACCEPTED, Outcome.OUTCOME_LIMIT_EXCEEDED);
+    }
+  }
+
+  private static Outcome commitWithLeadingZeros(
+      TestCluster context, ManualWorker worker, Job job, int zeroCount) {
+    WorkRequest.Builder request = job.createResultRequest(job.runProgram(), false).toBuilder();
+    var result = request.getResultsBuilder(0).getResultsBuilder(0);
+    String value = "0".repeat(20 + zeroCount) + result.getValue().toStringUtf8();
+    result.setValue(ByteString.copyFromUtf8(value.substring(value.length() - 20 - zeroCount)));
+    return context.waitFor(worker.sendResult(request.build()));
   }
 
   @Test

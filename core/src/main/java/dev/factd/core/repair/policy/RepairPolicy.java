@@ -116,6 +116,15 @@ public final class RepairPolicy<R extends Repair> {
     }
   }
 
+  /** Adds a repair that must not displace others, whatever {@link Repair#isRetry} says. */
+  public void addRetry(R repair) {
+    if (repair.isAwaited()) {
+      addRepair(repair);
+    } else {
+      addToClass(TrafficClass.RETRY, repair, 0);
+    }
+  }
+
   private void addToClass(TrafficClass trafficClass, R repair, long rank) {
     ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
     Flow flow = queue.flowsById.computeIfAbsent(repair.getFlowId(), id -> new Flow(queue, id));
