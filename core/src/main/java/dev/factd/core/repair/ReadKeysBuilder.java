@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import com.google.common.collect.ComparisonChain;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -56,8 +57,13 @@ final class ReadKeysBuilder {
   ReadKeys buildForReaders() {
     int keyCount = getKeyCount();
     // Each fact on the path to a run is itself one of the keys, so a longer path repeats a fact.
-    int maxDistance = Math.min(keyCount, MAX_KEY_COUNT);
-    distances.values().removeIf(distance -> distance >= maxDistance);
+    long maxDistance =
+        distances
+            .keySet()
+            .longStream()
+            .filter(hash -> KeyHash.getKind(hash) == KeyHash.FACT)
+            .count();
+    distances.values().removeIf(distance -> distance > maxDistance || distance >= MAX_KEY_COUNT);
     long[] hashes = distances.keySet().toLongArray();
     if (keyCount > MAX_KEY_COUNT) {
       truncationDistance = 0;

@@ -2,20 +2,23 @@ package dev.factd.core.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ReadKeys;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadKeysBuilderTest {
-  private static final long FIRST_KEY_HASH = -1;
+  private static final long FIRST_KEY_HASH = KeyHash.of(KeyHash.EVIDENCE, "rate");
 
   /** Passes {@code keys} through a chain of facts, each of which reads only its predecessor. */
   private static ReadKeys passThroughChain(ReadKeys keys, int factCount) {
     for (long index = 1; index <= factCount; index++) {
       ReadKeysBuilder builder = new ReadKeysBuilder();
-      builder.addOwnKeys(LongSet.of(HashCommon.mix(index)), false, false);
+      builder.addOwnKeys(LongSet.of(KeyHash.of(KeyHash.FACT, "fact" + index)), false, false);
       builder.addKeys(keys, 1);
       keys = builder.buildForReaders();
     }
@@ -55,5 +58,24 @@ class ReadKeysBuilderTest {
     } else {
       assertThat(keys.hasTruncationDistance()).isTrue();
     }
+  }
+
+  /** Each lap is an update for every reader of the cycle. */
+  @Test
+  void evidenceKeysOfACycleDoNotDelayAnExpiry() {
+    LongSet ownHashes =
+        LongOpenHashSet.toSet(
+            IntStream.range(0, 200)
+                .mapToLong(index -> KeyHash.of(KeyHash.EVIDENCE, "price" + index)));
+    ownHashes.add(KeyHash.of(KeyHash.FACT, "basket"));
+    ReadKeys keys = createKeysWithFlags();
+    for (int lapIndex = 0; lapIndex < 2; lapIndex++) {
+      ReadKeysBuilder builder = new ReadKeysBuilder();
+      builder.addOwnKeys(ownHashes, false, false);
+      builder.addKeys(keys, 1);
+      keys = builder.buildForReaders();
+    }
+
+    assertThat(keys.getHashesList()).hasSameElementsAs(ownHashes);
   }
 }
