@@ -48,6 +48,7 @@ final class BlockedBatches {
   private final InputResolver resolver;
   private final DependencyIndex index;
   private final RunAdmission runAdmission;
+  private final TaskLimiter limiter;
   private final ClosureBuilder builder = new ClosureBuilder();
   private final Reference2ObjectLinkedOpenHashMap<Task, Watch> watches =
       new Reference2ObjectLinkedOpenHashMap<>();
@@ -62,12 +63,14 @@ final class BlockedBatches {
       InputSubscriber subscriber,
       InputResolver resolver,
       DependencyIndex index,
-      RunAdmission runAdmission) {
+      RunAdmission runAdmission,
+      TaskLimiter limiter) {
     this.term = term;
     this.subscriber = subscriber;
     this.resolver = resolver;
     this.index = index;
     this.runAdmission = runAdmission;
+    this.limiter = limiter;
   }
 
   /** Watches a WAITING task until {@link #removeTask}. */
@@ -130,6 +133,9 @@ final class BlockedBatches {
       budget -= wait.getInputs().size();
       if (watch.isClosureStale && task.batchHints == null) {
         onInputsLost.accept(task);
+      } else if (task.isWaitPartial && limiter.countFreeRequests() == 0) {
+        budget -= REFRESH_COST;
+        needsPass = true;
       } else if (wait.hasUpdateAfter(watch.refreshedUpdateCount)) {
         refreshWatch(task, watch, wait);
         onRefresh.accept(task);
@@ -184,11 +190,15 @@ final class BlockedBatches {
       needsPass = true;
       return;
     }
-    if (input == null) {
-      wait.addInput(hint, task.readLevel, false);
-    } else {
+    if (input != null) {
       input.addTo(builder);
       watch.validHashes.add(hint.getHash());
+    } else if (limiter.countFreeRequests() > 0) {
+      wait.addInput(hint, task.readLevel, false);
+    } else {
+      task.isWaitPartial = true;
+      watch.refreshedUpdateCount = -1;
+      needsPass = true;
     }
   }
 

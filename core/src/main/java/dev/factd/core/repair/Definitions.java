@@ -27,6 +27,7 @@ public final class Definitions {
   private final LeaderTerm term;
   private final ShardRouter router;
   private final TaskTable tasks;
+  private final TaskLimiter limiter;
   private final LeaseTable leases;
   private final DependencyIndex index;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
@@ -39,11 +40,13 @@ public final class Definitions {
       LeaderTerm term,
       ShardRouter router,
       TaskTable tasks,
+      TaskLimiter limiter,
       LeaseTable leases,
       DependencyIndex index) {
     this.term = term;
     this.router = router;
     this.tasks = tasks;
+    this.limiter = limiter;
     this.leases = leases;
     this.index = index;
   }
@@ -75,7 +78,10 @@ public final class Definitions {
         if (wasDeletedAfter(request.getBaseRevision(), hash)) {
           continue; // The call took effect before that delete.
         }
-        writeDefinition(hash, term.encoder().create(hash, definition, definitionRevision));
+        FactRecord record = term.encoder().create(hash, definition, definitionRevision);
+        replaceFact(hash, record, null);
+        // The limit of stale facts has admitted the request.
+        tasks.ensureTask(record, StaleFinder.DEFINITION_KEY);
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
         response.addConflictingKeys(definition.getKey());
@@ -154,11 +160,12 @@ public final class Definitions {
         deleteFact(record, row.deletedRevision());
         record = null;
       }
-      writeDefinition(
-          hash,
+      FactRecord next =
           record == null
               ? term.encoder().create(hash, definition, row.valueVersion())
-              : term.encoder().redefine(record, definition, row.valueVersion()));
+              : term.encoder().redefine(record, definition, row.valueVersion());
+      replaceFact(hash, next, null);
+      limiter.checkFact(next, StaleFinder.DEFINITION_KEY);
     } else if (record != null) {
       deleteFact(record, row.valueVersion());
     }
@@ -177,11 +184,6 @@ public final class Definitions {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("undecodable definition at revision " + row.version(), e);
     }
-  }
-
-  private void writeDefinition(long hash, FactRecord record) {
-    replaceFact(hash, record, null);
-    tasks.ensureTask(record, StaleFinder.DEFINITION_KEY);
   }
 
   private void replaceFact(

@@ -55,24 +55,38 @@ final class InputWaits {
   // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
   private final BlockedBatches blockedBatches;
+  private final TaskLimiter limiter;
 
   InputWaits(
-      LeaderTerm term, TaskTable tasks, InputSubscriber subscriber, BlockedBatches blockedBatches) {
+      LeaderTerm term,
+      TaskTable tasks,
+      InputSubscriber subscriber,
+      BlockedBatches blockedBatches,
+      TaskLimiter limiter) {
     this.log = term.log();
     this.evidence = term.evidence();
     this.timers = new TaskTimers(term.loop());
     this.tasks = tasks;
     this.subscriber = subscriber;
     this.blockedBatches = blockedBatches;
+    this.limiter = limiter;
   }
 
   static boolean mayWait(Task task) {
     return task.waitCount < MAX_WAIT_COUNT;
   }
 
-  /** {@code isCertain} means that the function will read the only missing input. */
+  /**
+   * {@code isCertain} means that the function will read the only missing input. At the task limit,
+   * the task waits for only some of them, or ends.
+   */
   void startWait(Task task, List<InputRef> missingInputs, boolean isCertain) {
+    int requestCount = Math.min(missingInputs.size(), limiter.admitWait(task));
+    if (requestCount == 0) {
+      return;
+    }
     tasks.setState(task, Task.State.WAITING);
+    task.isWaitPartial = requestCount < missingInputs.size();
     InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
     task.inputWait = wait;
     task.waitCount++;
@@ -83,7 +97,9 @@ final class InputWaits {
       task.attempt.hasCycleFailureReturned = false;
       missingInputs.sort(Comparator.comparing(input -> !task.requiresInput(input.getHash())));
     }
-    missingInputs.forEach(input -> wait.addInput(input, task.readLevel, false));
+    missingInputs
+        .subList(0, requestCount)
+        .forEach(input -> wait.addInput(input, task.readLevel, false));
     advanceWait(task);
     task.isWaitCertain = isCertain;
     if (!isCertain) {
@@ -148,7 +164,8 @@ final class InputWaits {
         tasksWithUndefinedInput.add(task);
       }
     } else if (wait.areAllDelivered()) {
-      task.hasReceivedInputs = true;
+      task.hasReceivedInputs = !task.isWaitPartial;
+      task.waitCount -= (byte) (task.isWaitPartial ? 1 : 0);
       tasks.enqueue(task, true);
     } else if (task.waitCount == 1) {
       tasks.defer(task, BLOCKED_RECHECK_NANOS);

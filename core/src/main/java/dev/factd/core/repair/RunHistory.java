@@ -10,6 +10,7 @@ import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.memory.MemoryLevel;
+import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.table.MemorySize;
@@ -38,6 +39,7 @@ final class RunHistory {
   private static final int MAX_LATER_SEGMENT_COUNT = 16;
 
   private final LeaderTerm term;
+  private final DependencyIndex dependencyIndex;
   private final MemoryAdmission admission;
   private final Long2ObjectOpenHashMap<RunReads> readsByHash = new Long2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap segmentCounts = new Long2IntOpenHashMap();
@@ -47,8 +49,9 @@ final class RunHistory {
   // 0 until the first eviction. A term's number would not be unique after a split or a recovery.
   private long leaderId;
 
-  RunHistory(LeaderTerm term, MemoryAdmission admission) {
+  RunHistory(LeaderTerm term, DependencyIndex dependencyIndex, MemoryAdmission admission) {
     this.term = term;
+    this.dependencyIndex = dependencyIndex;
     this.admission = admission;
     readsByHash.defaultReturnValue(RunReads.NONE);
   }
@@ -256,6 +259,7 @@ final class RunHistory {
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());
+      dependencyIndex.indexEvictedRuns(record, logged, next.build());
       task.record = null;
     }
   }

@@ -73,22 +73,22 @@ public final class ShardRepairs {
     index = new DependencyIndex(term);
     causes = new CauseTable(term);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
-    runs = new RunHistory(term, host.getMemoryAdmission());
+    runs = new RunHistory(term, index, host.getMemoryAdmission());
     tasks =
         new TaskTable(
             term, causes, queue, workers, index, runs, host.getMemoryAdmission(), callbacks);
     RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission, budgets);
-    definitions = new Definitions(term, host, tasks, leases, index);
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver, budgets);
     publisher = new InputPublisher(term, host, tasks);
     taskLimiter =
-        new TaskLimiter(
-            term, tasks, workers, finder, budgets, subscriber, publisher::hasSubscribers);
-    blockedBatches = new BlockedBatches(term, subscriber, resolver, index, runAdmission);
-    waits = new InputWaits(term, tasks, subscriber, blockedBatches);
+        new TaskLimiter(term, tasks, finder, budgets, subscriber, publisher::hasSubscribers);
+    definitions = new Definitions(term, host, tasks, taskLimiter, leases, index);
+    blockedBatches =
+        new BlockedBatches(term, subscriber, resolver, index, runAdmission, taskLimiter);
+    waits = new InputWaits(term, tasks, subscriber, blockedBatches, taskLimiter);
     starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);

@@ -88,6 +88,9 @@ final class Task implements Repair {
   /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
   boolean isWaitCertain;
 
+  /** While WAITING: the task limit has left some of the missing inputs out of the wait. */
+  boolean isWaitPartial;
+
   /** While WAITING: a timer will check again whether an input's status applies to the task. */
   boolean hasRecheckTimer;
 

@@ -7,7 +7,6 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.InputSubscriber;
-import dev.factd.core.repair.worker.WorkerPool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -16,7 +15,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the tasks that changes and lookups create within the heap. At the limit, a new task evicts
+ * Keeps tasks, and their requests for input facts, within the heap. At the limit, a new task evicts
  * one that is FAILED or blocked. If there is none, the stale fact gets no task. Passes over the
  * shard's table find the facts of both kinds again. See
  * journal/bug-blocked-facts-fill-task-limit.md.
@@ -42,9 +41,13 @@ final class TaskLimiter {
 
   private static final int MAX_EVICTIONS_PER_TICK = 8192;
 
+  // An open request takes as much heap as this many queued tasks, in its two leaders together.
+  private static final int REQUEST_WEIGHT = 3;
+  private static final int WAIT_ELEMENTS_PER_TASK = 16;
+  private static final int MIN_REQUEST_COUNT = 16;
+
   private final LeaderTerm term;
   private final TaskTable tasks;
-  private final WorkerPool workers;
   private final StaleFinder finder;
   private final HeapBudgets budgets;
   private final InputSubscriber subscriber;
@@ -55,27 +58,28 @@ final class TaskLimiter {
   private Set<String> skippedFunctions = new LinkedHashSet<>();
   // Likewise for evicted tasks. They start no pass at once, since that would evict others.
   private final Set<String> evictedFunctions = new LinkedHashSet<>();
-  // The functions whose facts the present pass looks for. Empty between passes.
+  // The functions whose skipped facts the present pass looks for. Empty between passes.
   private Set<String> passFunctions = Set.of();
+  private boolean isPassRunning;
   // The facts before the cursor that the present pass has yet to check.
   private final LongArrayList page = new LongArrayList();
   private long cursor;
   private long retryNanos;
   private boolean needsCauseRefresh;
+  // The skipped facts whose last write has not applied. A pass misses a pending definition.
+  private int pendingSkipCount;
   // This leader's part of the node's task count.
   private int reportedTaskCount;
 
   TaskLimiter(
       LeaderTerm term,
       TaskTable tasks,
-      WorkerPool workers,
       StaleFinder finder,
       HeapBudgets budgets,
       InputSubscriber subscriber,
       LongPredicate hasSubscribers) {
     this.term = term;
     this.tasks = tasks;
-    this.workers = workers;
     this.finder = finder;
     this.budgets = budgets;
     this.subscriber = subscriber;
@@ -116,11 +120,58 @@ final class TaskLimiter {
   private void skipFact(FactRecord record) {
     skippedFunctions.add(record.getFunction());
     finder.setHasSkippedFacts(true);
+    if (term.log().isPending(record.getHash())) {
+      String function = record.getFunction();
+      pendingSkipCount++;
+      term.log()
+          .addCallback(
+              () -> {
+                pendingSkipCount--;
+                skippedFunctions.add(function);
+              },
+              () -> {});
+    }
+  }
+
+  /**
+   * Returns how many input facts a queued task may request. It is 0 if the task has ended for lack
+   * of room. A task that others need always gets one, so that no chain of waits is stuck.
+   */
+  int admitWait(Task task) {
+    int requestCount = countFreeRequests();
+    if (requestCount > 0) {
+      return Math.max(MIN_REQUEST_COUNT, requestCount);
+    }
+    String function = task.function.getName();
+    if (task.attempt == null
+        && tasks.getActiveCount() > 2 * getReserveSize()
+        && !hasReserve(function)
+        && isEvictable(task)
+        && !tryMakeRoom(false)) {
+      skippedFunctions.add(function);
+      finder.setHasSkippedFacts(true);
+      tasks.evictTask(task);
+      return 0;
+    }
+    return isBelow(SMALL_FUNCTION_LEVEL) ? MIN_REQUEST_COUNT : 1;
+  }
+
+  /** Returns the number of further input requests that fit, each with a task for its input. */
+  int countFreeRequests() {
+    return Math.clamp(countFreeTasks(LOOKUP_LEVEL) / (REQUEST_WEIGHT + 1), 0, Integer.MAX_VALUE);
   }
 
   private boolean isBelow(int level) {
-    return reportTaskCount(tasks.getWeightedCount())
-        < budgets.getMaxTaskCount() / LEVEL_DIVISOR * level;
+    return countFreeTasks(level) > 0;
+  }
+
+  private long countFreeTasks(int level) {
+    int weightedCount =
+        tasks.getWeightedCount()
+            + REQUEST_WEIGHT * subscriber.getRequestCount()
+            + subscriber.getWaitCount()
+            + subscriber.getWaitElementCount() / WAIT_ELEMENTS_PER_TASK;
+    return budgets.getMaxTaskCount() / LEVEL_DIVISOR * level - reportTaskCount(weightedCount);
   }
 
   /** Returns the node's task count, in which this leader now has {@code taskCount}. */
@@ -135,7 +186,7 @@ final class TaskLimiter {
   }
 
   private boolean hasReserve(String function) {
-    return isBelow(SMALL_FUNCTION_LEVEL) && workers.getStaleCount(function) < getReserveSize();
+    return isBelow(SMALL_FUNCTION_LEVEL) && tasks.getWeightedCount(function) < getReserveSize();
   }
 
   private long getReserveSize() {
@@ -232,10 +283,9 @@ final class TaskLimiter {
       needsCauseRefresh = false;
       subscriber.refreshCauses();
     }
-    if (isBelow(IDLE_LEVEL) || now - retryNanos >= 0) {
-      skippedFunctions.addAll(evictedFunctions);
-    }
-    if (!passFunctions.isEmpty() || !skippedFunctions.isEmpty()) {
+    boolean isRetryDue =
+        (isBelow(IDLE_LEVEL) || now - retryNanos >= 0) && !evictedFunctions.isEmpty();
+    if (isPassRunning || isRetryDue || !skippedFunctions.isEmpty()) {
       step.queueRun();
     }
   }
@@ -247,6 +297,7 @@ final class TaskLimiter {
   private void scanPage() {
     if (page.isEmpty()) {
       if (cursor == 0) {
+        isPassRunning = true;
         passFunctions = skippedFunctions;
         skippedFunctions = new LinkedHashSet<>();
         evictedFunctions.clear();
@@ -254,13 +305,11 @@ final class TaskLimiter {
       cursor = term.store().getTable().collectPage(cursor, PAGE_SIZE, page);
       term.store().getTable().prefetchAll(page);
     }
-    // The pass pauses at a fact without room, unless that would delay a function that has some.
-    boolean maySkip =
-        Iterables.any(Iterables.concat(passFunctions, skippedFunctions), this::hasReserve);
     for (; !page.isEmpty(); page.popLong()) {
       FactRecord record = term.log().getLatest(page.topLong());
       if (record != null && !tryEnsureTask(record, StaleFinder.UNKNOWN_KEY, PASS_LEVEL)) {
-        if (!maySkip) {
+        // The pass pauses at a fact without room, unless that would delay a function that has some.
+        if (!Iterables.any(Iterables.concat(passFunctions, skippedFunctions), this::hasReserve)) {
           return;
         }
         skipFact(record);
@@ -269,8 +318,10 @@ final class TaskLimiter {
     if (cursor != 0) {
       step.queueRun();
     } else {
+      isPassRunning = false;
       passFunctions = Set.of();
-      finder.setHasSkippedFacts(!skippedFunctions.isEmpty() || !evictedFunctions.isEmpty());
+      finder.setHasSkippedFacts(
+          pendingSkipCount > 0 || !skippedFunctions.isEmpty() || !evictedFunctions.isEmpty());
     }
   }
 }

@@ -2,7 +2,9 @@ package dev.factd.core.repair;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import dev.factd.core.fact.Closure;
@@ -90,7 +92,8 @@ final class TaskTable implements InputPublisher.Repairs {
   // Also holds the FAILED tasks whose retry is queued.
   private final ReferenceLinkedOpenHashSet<Task> inactiveTasks = new ReferenceLinkedOpenHashSet<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
-  private int attemptCount;
+  // The number of tasks that have an attempt, by function name.
+  private final Multiset<String> attemptCounts = HashMultiset.create();
 
   TaskTable(
       LeaderTerm term,
@@ -187,7 +190,13 @@ final class TaskTable implements InputPublisher.Repairs {
 
   /** Returns the number of queued tasks that would take as much heap as these tasks. */
   int getWeightedCount() {
-    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCount;
+    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size();
+  }
+
+  /** Like {@link #getWeightedCount()}, for one function's tasks. */
+  long getWeightedCount(String function) {
+    return workers.getStaleCount(function)
+        + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1L) * attemptCounts.count(function);
   }
 
   int getActiveCount() {
@@ -394,7 +403,9 @@ final class TaskTable implements InputPublisher.Repairs {
     attempt.batchKeys = null;
     attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
     attempt.areInputsOmitted = false;
-    attemptCount += task.attempt == null ? 1 : 0;
+    if (task.attempt == null) {
+      attemptCounts.add(task.function.getName());
+    }
     task.attempt = attempt;
     runs.recordRequiredInputs(task, requiredInputs);
     setFailure(task, null);
@@ -476,7 +487,7 @@ final class TaskTable implements InputPublisher.Repairs {
       index.indexFact(task.hash, task.attempt.indexedClosure, null);
       setFailure(task, null);
       task.attempt = null;
-      attemptCount--;
+      attemptCounts.remove(task.function.getName());
     }
   }
 

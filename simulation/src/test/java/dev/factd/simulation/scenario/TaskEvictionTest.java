@@ -11,10 +11,14 @@ import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.ArrayList;
@@ -285,6 +289,85 @@ class TaskEvictionTest {
             .as("after write %s", vat)
             .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
       }
+    }
+  }
+
+  @SeededTest
+  void redefinitionsStayWithinTheLimit(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> keys =
+          IntStream.range(0, 8 * MAX_TASK_COUNT).mapToObj(index -> "fee/" + index).toList();
+      DefineRequest firstHalf = context.createDefineRequest(keys.subList(0, keys.size() / 2));
+      context.callWithRetries(api -> api.define(firstHalf));
+      ManualWorker idleWorker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      limitTasks(context);
+      List<Change> changes =
+          context.createDefineRequest(keys).getDefinitionsList().stream()
+              .map(definition -> Change.newBuilder().setRedefineFact(definition).build())
+              .toList();
+      WriteRequest request =
+          context.createWrite(changes.getFirst()).toBuilder()
+              .clearChanges()
+              .addAllChanges(changes)
+              .build();
+
+      long revision = context.waitFor(context.getApi(0).write(request)).getRevision();
+
+      assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
+      idleWorker.close();
+      context.startWorker();
+      assertThat(waitForRepairs(context, revision, 10_000)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  /** The worker needs 6 s for the quotes. */
+  @SeededTest
+  void requestedInputsStayWithinTheLimit(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<String> quotes =
+          defineFacts(context, 1_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
+      List<Key> totals = new ArrayList<>();
+      for (List<String> group : Lists.partition(quotes, 50)) {
+        String total = "total/" + totals.size();
+        context.defineFact(total, group.stream().map(Key::ofFact).toArray(Key[]::new));
+        totals.add(Key.ofFact(total));
+      }
+      context.defineFact("sum", totals.toArray(Key[]::new));
+      context.startWorker();
+      context.waitUntilValid("sum");
+      setHeapBytes(context, 4 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+
+      long revision = context.putEvidence("rate", 2).getRevision();
+
+      for (int step = 0; step < 100; step++) {
+        context.lookupFact(0, "sum");
+        context.runFor(50);
+        assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(6 * MAX_TASK_COUNT);
+      }
+      assertThat(waitForRepairs(context, revision, 15_000)).isEqualTo(DONE);
+    }
+  }
+
+  /** The offers have no commit, and the rate is a key of their input only. */
+  @SeededTest
+  void evictedFactIsQueuedWhenAKeyOfItsFailedInputChanges(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.defineFact("cost", QUOTE);
+      List<String> offers = List.of("offer/0", "offer/1", "offer/2");
+      offers.forEach(key -> context.defineFact(key, Key.ofFact("cost")));
+      context.startWorker();
+      context.runFor(1_000);
+      defineFacts(context, 4 * MAX_TASK_COUNT, new Program("missing", List.of(), 10, 0));
+      limitTasks(context);
+      context.runFor(1_000);
+
+      context.putEvidence("rate", 2);
+      context.runFor(1_000);
+
+      assertThat(offers).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
     }
   }
 

@@ -1,8 +1,11 @@
 package dev.factd.core.repair.index;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -19,6 +22,7 @@ public final class DependencyIndex {
   private final LongSet usedSegmentIds = new LongOpenHashSet();
   // The segments whose drop has been logged and may not have applied.
   private final LongSet droppedSegmentIds = new LongOpenHashSet();
+  private final ClosureBuilder builder = new ClosureBuilder();
   private volatile ReverseIndex factIndex = new ReverseIndex(0);
   private volatile ReverseIndex segmentIndex = new ReverseIndex(0);
 
@@ -35,6 +39,29 @@ public final class DependencyIndex {
 
   public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
     factIndex.update(hash, previous, next);
+  }
+
+  /**
+   * Indexes the logged keys of an evicted task's runs, as far as the fact's commit lacks them.
+   * {@code previous} and {@code next} are the annotations of {@code record}.
+   */
+  public void indexEvictedRuns(FactRecord record, FactAnnotations previous, FactAnnotations next) {
+    if (next.getEvictingLeaderId() != 0) {
+      Closure committed = builder.expandClosure(record);
+      indexFact(
+          record.getHash(), collectRunKeys(previous, committed), collectRunKeys(next, committed));
+    }
+  }
+
+  private Closure collectRunKeys(FactAnnotations annotations, Closure committed) {
+    if (annotations.getEvictingLeaderId() != 0) {
+      for (long hash : annotations.getRunKeys().getHashesList()) {
+        if (committed.findEntry(hash) < 0) {
+          builder.addEntry(hash, 0);
+        }
+      }
+    }
+    return builder.takeClosure();
   }
 
   public void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {

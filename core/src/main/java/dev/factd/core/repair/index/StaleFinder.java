@@ -8,6 +8,7 @@ import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
+import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -299,6 +300,7 @@ public final class StaleFinder {
 
   private void scanFact(FactRecord record) {
     index.indexFact(record.getHash(), null, closureBuilder.expandClosure(record));
+    index.indexEvictedRuns(record, FactAnnotations.getDefaultInstance(), record.getAnnotations());
     listener.checkFact(record, UNKNOWN_KEY);
     listener.indexAttempt(record.getHash());
   }

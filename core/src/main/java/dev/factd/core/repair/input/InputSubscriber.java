@@ -52,6 +52,9 @@ public final class InputSubscriber {
   private final List<RequestedInput> formerlyAwaited = new ArrayList<>();
   private long checkedNanos;
   private long updateCount;
+  private int requestCount;
+  private int waitCount;
+  private int waitElementCount;
 
   public InputSubscriber(
       LeaderTerm term, ShardRouter router, InputResolver resolver, HeapBudgets budgets) {
@@ -68,11 +71,31 @@ public final class InputSubscriber {
     return updateCount;
   }
 
+  /** Returns the number of open requests. */
+  public int getRequestCount() {
+    return requestCount;
+  }
+
+  public int getWaitCount() {
+    return waitCount;
+  }
+
+  /** Returns the total number of inputs of the open waits, which may share their requests. */
+  public int getWaitElementCount() {
+    return waitElementCount;
+  }
+
+  void updateWaitCounts(int waitDelta, int elementDelta) {
+    waitCount += waitDelta;
+    waitElementCount += elementDelta;
+  }
+
   RequestedInput acquireInput(InputRef ref, boolean isAwaited, int readLevel, boolean needsStatus) {
     int shard = router.getShard(ref);
     RequestedInput input =
         getSource(shard).inputs.computeIfAbsent(ref, _ -> new RequestedInput(ref, shard));
     boolean isNew = input.userCount == 0 || (needsStatus && !input.needsStatus);
+    requestCount += input.userCount == 0 ? 1 : 0;
     input.userCount++;
     input.awaitedUserCount += isAwaited ? 1 : 0;
     input.readLevel = Math.max(input.readLevel, readLevel);
@@ -92,6 +115,7 @@ public final class InputSubscriber {
     input.awaitedUserCount += awaitedUserDelta;
     if (input.userCount == 0) {
       getSource(input.shard).inputs.remove(input.ref);
+      requestCount--;
       input.failure = failureMessages.replaceMessage(input.failure, null);
     }
     if (input.userCount == 0 || (input.awaitedUserCount > 0 && !input.isAwaited)) {
@@ -188,6 +212,7 @@ public final class InputSubscriber {
         update.hasCauseRevision() ? update.getCauseRevision() : RequestedInput.UNREPORTED_REVISION;
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
+      requestCount--;
       byte[] encoding = update.getRecord().toByteArray();
       resolver.addCopy(
           input.ref, new FactRecord(input.ref.getHash(), encoding, Dictionary.EMPTY), message);

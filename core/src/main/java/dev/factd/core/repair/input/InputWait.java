@@ -20,11 +20,13 @@ public final class InputWait {
     this.subscriber = subscriber;
     this.isAwaited = isAwaited;
     this.onChange = onChange;
+    subscriber.updateWaitCounts(1, 0);
   }
 
   /** Requests an input. With {@code needsStatus}, its leader answers even if it is PENDING. */
   public void addInput(InputRef ref, int readLevel, boolean needsStatus) {
     inputs.add(subscriber.acquireInput(ref, isAwaited, readLevel, needsStatus));
+    subscriber.updateWaitCounts(0, 1);
   }
 
   /** Moves on to the next input that is not delivered and {@code isNeeded}, and returns it. */
@@ -58,7 +60,9 @@ public final class InputWait {
   /** Call only while the wait has a blocker. */
   public void removeDeliveredInputs() {
     RequestedInput blocker = getBlocker();
+    int previousCount = inputs.size();
     inputs.removeIf(RequestedInput::isDelivered);
+    subscriber.updateWaitCounts(0, inputs.size() - previousCount);
     blockerIndex = inputs.indexOf(blocker);
   }
 
@@ -76,6 +80,7 @@ public final class InputWait {
 
   /** Cancels the requests that nothing else uses. Call it once. */
   public void close() {
+    subscriber.updateWaitCounts(-1, -inputs.size());
     for (RequestedInput input : inputs) {
       input.listeners.remove(onChange);
       subscriber.updateUsers(input, -1, isAwaited ? -1 : 0);
