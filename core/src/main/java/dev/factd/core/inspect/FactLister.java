@@ -18,6 +18,7 @@ import dev.factd.protocol.RepairState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -104,6 +105,10 @@ final class FactLister {
     if (latest != null && !record.hasValue()) {
       // The pending write has ended the task, and with it the record of its runs.
       dependence = dependence.or(matcher.matchFact(latest));
+    }
+    if (dependence == Dependence.UNLOGGED
+        && Objects.requireNonNullElse(latest, record).getAnnotations().getMayInheritKeys()) {
+      return Dependence.UNKNOWN;
     }
     return dependence == Dependence.UNLOGGED
             || (dependence == Dependence.UNKNOWN && record.hasValue())

@@ -290,7 +290,7 @@ final class WriteProgress {
     if (!keys.isStillSettled(annotations, startRevision)) {
       return repair;
     }
-    String failure = annotations.getUndefinedFactHash() == 0 ? "" : null;
+    String failure = annotations.getBlockerHash() == 0 ? "" : null;
     return new RepairView.Repair(
         repair.state(), repair.waitsFor(), repair.attemptCount(), failure, true);
   }

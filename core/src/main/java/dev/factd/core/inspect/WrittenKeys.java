@@ -69,20 +69,21 @@ final class WrittenKeys {
   }
 
   /**
-   * Whether an evicted task had failed or needed an undefined fact after the write, and no key of
-   * its run has changed since. If those keys are unknown, it must have done so at {@code
-   * startRevision} or later.
+   * Whether an evicted task had failed or was blocked after the write, and no key of its run has
+   * changed since. If those keys may be incomplete, it must have done so at {@code startRevision}
+   * or later.
    */
   boolean isStillSettled(FactAnnotations annotations, long startRevision) {
     long settledRevision = annotations.getSettledRevision();
     // A first definition has no revision of its own.
     if (settledRevision == 0
         || settledRevision < revision
-        || hashes.contains(annotations.getUndefinedFactHash())) {
+        || hashes.contains(annotations.getBlockerHash())) {
       return false;
     }
-    if (!annotations.hasRunKeys()) {
-      return settledRevision >= startRevision;
+    if (settledRevision < startRevision
+        && (!annotations.hasRunKeys() || annotations.getEvictingLeaderId() == 0)) {
+      return false;
     }
     for (long hash : annotations.getRunKeys().getHashesList()) {
       long version = evidence.getVersion(hash);

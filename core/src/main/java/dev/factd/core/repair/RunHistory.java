@@ -204,7 +204,7 @@ final class RunHistory {
     if (record == null || record.hasValue() || !(hasFailedOrLacksInput || record.hasStaleMark())) {
       return;
     }
-    logKeys(task, record, record.getAnnotations().getEvictingLeaderId(), 0);
+    logKeys(task, record, record.getAnnotations().getEvictingLeaderId(), 0, false);
   }
 
   /**
@@ -220,16 +220,51 @@ final class RunHistory {
             || reads.unlistedDependence() == Dependence.UNKNOWN;
     if (record != null && !record.hasValue() && (hasRun || record.hasStaleMark())) {
       leaderId = leaderId != 0 ? leaderId : term.random().nextLong() | 1;
-      boolean areRunsCovered = reads.computeRunCoverage() == Dependence.INDEPENDENT;
-      logKeys(task, record, areRunsCovered ? leaderId : 0, settledRevision);
+      boolean mayInheritKeys =
+          mayInheritKeys(task, reads)
+              || (reads.settledClosure().getEntryCount() == 0
+                  && record.getAnnotations().getMayInheritKeys());
+      boolean areRunsCovered =
+          reads.computeRunCoverage() == Dependence.INDEPENDENT && !mayInheritKeys;
+      logKeys(task, record, areRunsCovered ? leaderId : 0, settledRevision, mayInheritKeys);
     }
   }
 
-  private void logKeys(Task task, FactRecord record, long evictingLeaderId, long settledRevision) {
+  /** Whether a required input has not failed, so that its next run may read further keys. */
+  private static boolean mayInheritKeys(Task task, RunReads reads) {
+    return !reads.requiredInputs().isEmpty()
+        && (task.getFailure() == null
+            || task.inputWait == null
+            || task.inputWait.getInputs().stream()
+                .anyMatch(
+                    input ->
+                        input.isBlocked()
+                            && input.getFailure() == null
+                            && task.requiresInput(input.getRef().getHash())));
+  }
+
+  private static long findBlockerHash(Task task, Attempt attempt) {
+    if (attempt.failure != null) {
+      return 0;
+    }
+    return attempt.undefinedFactHash != 0
+        ? attempt.undefinedFactHash
+        : Objects.requireNonNull(task.inputWait).getBlocker().getRef().getHash();
+  }
+
+  private void logKeys(
+      Task task,
+      FactRecord record,
+      long evictingLeaderId,
+      long settledRevision,
+      boolean mayInheritKeys) {
     RunReads reads = readsByHash.get(task.hash);
     FactAnnotations logged = record.getAnnotations();
     FactAnnotations.Builder next =
-        logged.toBuilder().clearRunKeys().setEvictingLeaderId(evictingLeaderId);
+        logged.toBuilder()
+            .clearRunKeys()
+            .setEvictingLeaderId(evictingLeaderId)
+            .setMayInheritKeys(mayInheritKeys);
     // A commit would store the listed keys too, but it shares those of segments with other facts.
     int listedCount =
         reads.settledClosure().getEntryCount()
@@ -249,13 +284,12 @@ final class RunHistory {
     }
     if (next.hasRunKeys() != logged.hasRunKeys()
         || !next.getRunKeys().equals(logged.getRunKeys())) {
-      next.clearSettledRevision().clearUndefinedFactHash();
+      next.clearSettledRevision().clearBlockerHash();
     }
     if (task.attempt != null
         && settledRevision > 0
         && settledRevision >= next.getSettledRevision()) {
-      next.setSettledRevision(settledRevision)
-          .setUndefinedFactHash(task.attempt.failure != null ? 0 : task.attempt.undefinedFactHash);
+      next.setSettledRevision(settledRevision).setBlockerHash(findBlockerHash(task, task.attempt));
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());

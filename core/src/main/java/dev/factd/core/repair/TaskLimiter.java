@@ -219,7 +219,7 @@ final class TaskLimiter {
     }
     return !isBelow(PASS_LEVEL)
         && tasks.getActiveCount() <= getReserveSize()
-        && (areCandidatesBounded || tasks.getWeightedCount() < budgets.getTaskShare());
+        && (areCandidatesBounded || tasks.getAll().size() < budgets.getTaskShare());
   }
 
   /** A few inactive tasks stay for new changes to evict, since other shards may fill the limit. */

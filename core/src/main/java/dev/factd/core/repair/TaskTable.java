@@ -219,14 +219,18 @@ final class TaskTable implements InputPublisher.Repairs {
     remove(task);
   }
 
-  /** Returns a revision at which the task had failed or needed an undefined fact, or 0. */
+  /** Returns a revision at which the task had failed or was blocked by an input, or 0. */
   private long findSettledRevision(Task task) {
     long revision = term.evidence().getRevision();
     Attempt attempt = task.attempt;
     if (attempt == null || !term.store().getSegments().isCurrent(attempt.closure)) {
       return 0;
     }
-    return attempt.causeInput == null && attempt.failure != null ? revision : attempt.causeRevision;
+    if (attempt.causeInput != null) {
+      return attempt.causeRevision;
+    }
+    boolean isBlocked = task.inputWait != null && task.inputWait.getBlocker().isBlocked();
+    return attempt.failure != null || isBlocked ? revision : 0;
   }
 
   void setHints(Task task, List<InputRef> hints) {

@@ -10,6 +10,7 @@ import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.factd.core.memory.HeapBudgets;
@@ -18,6 +19,7 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class TaskEvictionTest {
   private static final int MAX_TASK_COUNT = 64;
   private static final long INVALID_VALUE = 13;
+  private static final String COST_FUNCTION = "cost";
   private static final Key RATE = Key.ofEvidence("rate");
   private static final Program QUOTE =
       new Program(FUNCTION, List.of(new Program.FailIf(RATE, INVALID_VALUE)), 1_000, 0);
@@ -369,6 +372,84 @@ class TaskEvictionTest {
 
       assertThat(offers).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
     }
+  }
+
+  /** The cost has no worker when its readers are evicted, so they do not inherit the rate. */
+  @SeededTest
+  void waitCoversEvictedReadersOfAnInputThatHasRunSince(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      context.defineFact("cost", new Program(COST_FUNCTION, QUOTE.steps(), 1_000, 0));
+      context.startWorker();
+      List<String> keys = defineReadersOfCost(context);
+      ManualWorker worker =
+          new ManualWorker(
+              context,
+              TestCluster.SHARD_LEADER,
+              hello ->
+                  hello
+                      .clearFunctions()
+                      .addFunctionsBuilder()
+                      .setFunction(COST_FUNCTION)
+                      .setVersion(1));
+      context.waitFor(
+          worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+      context.waitForStatus("cost", FACT_STATUS_FAILED);
+      context.runFor(1_000);
+      assertThatThrownBy(() -> listDependents(context, KEY_KIND_EVIDENCE, "rate"))
+          .hasMessageContaining("cannot tell");
+
+      long revision = context.putEvidence("rate", 2).getRevision();
+      worker.close();
+      context.functionVersions.put(COST_FUNCTION, 1);
+
+      assertThat(waitForRepairs(context, revision, 35_000)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
+    }
+  }
+
+  @SeededTest
+  void evictedReadersOfABlockedInputDelayAnUnrelatedWaitOnlyUntilTheirRetry(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<Program.Step> steps = new ArrayList<>();
+      IntStream.range(0, 300)
+          .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
+      context.defineFact("cost", new Program(COST_FUNCTION, steps, 1_000, 0));
+      context.functionVersions.put(COST_FUNCTION, 1);
+      context.startWorker();
+      context.waitUntilValid("cost");
+      context.functionVersions.remove(COST_FUNCTION);
+      context.runFor(1_000);
+      context.putEvidence("fee0", 1);
+      defineReadersOfCost(context);
+
+      assertThat(waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 35_000))
+          .isEqualTo(DONE);
+    }
+  }
+
+  /** By their weight, the cycles exceed every level. */
+  @Test
+  void cyclesBelowTheLimitDoNotStopOtherRepairs() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitQuotes(context, 10);
+      for (int index = 0; index < MAX_TASK_COUNT / 3; index++) {
+        context.defineFact("loop/" + index, Key.ofFact("loop/" + index));
+      }
+      context.runFor(3_000);
+
+      assertThat(waitForPut(context, "rate", 2)).isEqualTo(DONE);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_VALID);
+    }
+  }
+
+  private static List<String> defineReadersOfCost(TestCluster context) {
+    List<String> keys =
+        defineFacts(
+            context, 2 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
+    context.runFor(2_000);
+    limitTasks(context);
+    return keys;
   }
 
   private static List<String> commitReadersOfWideInput(TestCluster context) {

@@ -46,15 +46,19 @@ public final class DependencyIndex {
    * {@code previous} and {@code next} are the annotations of {@code record}.
    */
   public void indexEvictedRuns(FactRecord record, FactAnnotations previous, FactAnnotations next) {
-    if (next.getEvictingLeaderId() != 0) {
+    if (isEvicted(next)) {
       Closure committed = builder.expandClosure(record);
       indexFact(
           record.getHash(), collectRunKeys(previous, committed), collectRunKeys(next, committed));
     }
   }
 
+  private static boolean isEvicted(FactAnnotations annotations) {
+    return annotations.getEvictingLeaderId() != 0 || annotations.getSettledRevision() != 0;
+  }
+
   private Closure collectRunKeys(FactAnnotations annotations, Closure committed) {
-    if (annotations.getEvictingLeaderId() != 0) {
+    if (isEvicted(annotations)) {
       for (long hash : annotations.getRunKeys().getHashesList()) {
         if (committed.findEntry(hash) < 0) {
           builder.addEntry(hash, 0);
