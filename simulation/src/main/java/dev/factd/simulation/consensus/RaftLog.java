@@ -30,6 +30,13 @@ final class RaftLog {
     snapshot = new Snapshot(LogPosition.EMPTY, initialMembership, ByteString.EMPTY);
   }
 
+  /** The production library stores no members before the first entry, and gets them at each start. */
+  void setInitialMembership(Membership membership) {
+    if (getLastIndex() == 0) {
+      snapshot = new Snapshot(LogPosition.EMPTY, membership, ByteString.EMPTY);
+    }
+  }
+
   RaftLog copyLog() {
     RaftLog copy = new RaftLog(snapshot.membership);
     copy.term = term;

@@ -145,11 +145,10 @@ public final class SimulatedConsensus {
           Executor executor) {
         groups.putIfAbsent(
             groupId, new Group(knownMembers.members(), new ArrayList<>(), new HashMap<>()));
+        Membership initialMembership = new Membership(knownMembers.members(), List.of());
         RaftLog log =
-            getDisk(nodeId)
-                .logs
-                .computeIfAbsent(
-                    groupId, id -> new RaftLog(new Membership(knownMembers.members(), List.of())));
+            getDisk(nodeId).logs.computeIfAbsent(groupId, _ -> new RaftLog(initialMembership));
+        log.setInitialMembership(initialMembership);
         SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
         Replica replica =
             new Replica(
