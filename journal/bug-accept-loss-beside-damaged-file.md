@@ -8,6 +8,9 @@
 
 **Fix.** A shard that `--accept-loss` names moves its damaged files to `damaged/`. For any other shard, the error names that flag.
 
+**A fault of that fix.** An independent tester (a model) found that it also applied to a shard that the layout adds again after a lost split, without the flag.
+Both had shared one mark. A new group is now excluded (`DamageTest.newGroupOfOneRefusesItsDamagedFiles`).
+
 **Cost.** None. The files are kept.
 
 **Test.** `RecoveryTest.acceptedLossSetsTheDamagedFilesOfThatShardAside`.

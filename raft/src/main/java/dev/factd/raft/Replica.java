@@ -98,7 +98,8 @@ final class Replica {
 
   /** Returns whether a damaged replica can be rebuilt from another voter, or may start empty. */
   private static boolean isReplaceable(NodeContext context, GroupDefinition definition) {
-    return definition.ignoresDamagedCopies()
+    // A new group ignores earlier damaged copies too, but no operator has given up its files.
+    return (definition.ignoresDamagedCopies() && !definition.isNewGroup())
         || (!context.settings().override().isActive() && hasOtherVoter(context, definition));
   }
 

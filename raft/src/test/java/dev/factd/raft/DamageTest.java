@@ -226,6 +226,24 @@ class DamageTest {
     }
   }
 
+  /** A shard that continues from the files of a lost split is new to the layout. */
+  @Test
+  void newGroupOfOneRefusesItsDamagedFiles() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.startVoters();
+      cluster.commitValues(1, 10);
+      TestNode node = cluster.getNode(0).node();
+      cluster.getNode(0).group().close();
+      flipByte(cluster.getGroupDirectory(0).resolve("term"), 15);
+
+      node.consensus.markNewGroup(cluster.groupId);
+      cluster.openGroup(0, node);
+
+      assertThat(cluster.takeFatalError()).hasMessageContainingAll("damaged", "no other replica");
+      assertThat(cluster.getDataDirectory(0).resolve("damaged")).doesNotExist();
+    }
+  }
+
   private TestCluster startWithDamagedNodeZero(int voterCount, Damage damage) throws IOException {
     TestCluster cluster = new TestCluster(directory, voterCount);
     cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);

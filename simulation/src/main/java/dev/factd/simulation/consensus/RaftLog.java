@@ -30,7 +30,9 @@ final class RaftLog {
     snapshot = new Snapshot(LogPosition.EMPTY, initialMembership, ByteString.EMPTY);
   }
 
-  /** The production library stores no members before the first entry, and gets them at each start. */
+  /**
+   * The production library stores no members before the first entry, and gets them at each start.
+   */
   void setInitialMembership(Membership membership) {
     if (getLastIndex() == 0) {
       snapshot = new Snapshot(LogPosition.EMPTY, membership, ByteString.EMPTY);
