@@ -8,7 +8,7 @@
 
 **Fix.** A redefinition passes the task limit like any other change. A pass cannot find a definition that has not applied, so the shard counts as having skipped facts until then, and starts another pass.
 
-**Result.** The tasks stop at about 230,000. The node survived four of five runs of the tester's script. In the other, it ran out of heap after 792,000 redefinitions.
+**Result.** The tasks stop at about 230,000. The node survived five of six runs of the tester's script. In the other, it ran out of heap after 792,000 redefinitions.
 About 135 MB are live by then. The largest arrays, of 20 MiB together, belong to the queue of rows that wait for a sweep, which takes 16 bytes for each redefinition and doubles as it grows.
 
 **Cost.** None below the limit.

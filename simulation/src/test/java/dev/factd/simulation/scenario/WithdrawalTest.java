@@ -3,6 +3,7 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -17,8 +18,10 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first failure after a commit is logged and announced, with a new version. */
 class WithdrawalTest {
@@ -321,9 +324,23 @@ class WithdrawalTest {
     }
   }
 
-  /** Each run of the margin is superseded before the cost's leader has confirmed the failure. */
   @SeededTest
   void readerIsWithdrawnIfItsInputKeepsFailingWithoutAConfirmation(long seed) {
+    assertThat(collectNoticesWithoutAConfirmation(seed, false).getLast().getIsWithdrawn()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reader believes its input's failure after 16 unconfirmed updates",
+      withExceptions = OpenBugException.class)
+  void unconfirmedFailureThatHasEndedCausesNoWithdrawal() {
+    List<Notice> notices = collectNoticesWithoutAConfirmation(1, true);
+
+    assertBugIsFixed(() -> assertThat(notices).noneMatch(Notice::getIsWithdrawn));
+  }
+
+  /** Each run of the margin is superseded before the cost's leader has confirmed the failure. */
+  private static List<Notice> collectNoticesWithoutAConfirmation(long seed, boolean isCorrected) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(SHARD_GROUP + 1, 0);
       String cost = context.findKey("cost", 0);
@@ -333,6 +350,9 @@ class WithdrawalTest {
       context.defineFact(margin, Key.ofEvidence("fee"), Key.ofFact(cost));
       String quote = commitQuoteBesideChain(context, margin, 0);
       context.cluster.getNode(TestCluster.SHARD_LEADER).getShardLoop(0).pause(4 * Scheduler.SECOND);
+      if (isCorrected) {
+        context.putEvidence("rate", 1);
+      }
 
       context.putEvidence("mode", 1);
       for (int fee = 0; fee < 40; fee++) {
@@ -340,7 +360,7 @@ class WithdrawalTest {
         context.runFor(30);
       }
 
-      assertThat(context.collectNotices(quote).getLast().getIsWithdrawn()).isTrue();
+      return context.collectNotices(quote);
     }
   }
 
