@@ -5,6 +5,7 @@ import static dev.factd.client.WriteTest.respond;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
@@ -122,6 +123,40 @@ class WriteBacklogTest extends ClientTestBase {
     publisher.flush();
 
     assertThat(listIndexes()).isSorted().endsWith(VALUE_COUNT - 1).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void otherKeysYieldTheBacklogToAKeyWhoseValueWasNotApplied() throws Exception {
+    FactdClient client = connectWithoutTimeout(10);
+    Publisher publisher = client.createPublisher();
+    for (int index = 0; index < 5; index++) {
+      var unused = client.async().put("held/" + index, createValue(0, 0));
+    }
+    // Another timeout gives this value its own message.
+    var unused =
+        client
+            .withTimeout(Duration.ofMinutes(1))
+            .createPublisher()
+            .publish("rate", createValue(4, 0));
+    var refused = cluster.writes.takeExchange(exchange -> hasIndex(exchange, 4));
+    unused = publisher.publish("rate", createValue(1, 0));
+    respond(refused, WriteTest.createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+    var starved = cluster.writes.takeExchange(exchange -> hasIndex(exchange, 1));
+
+    unused = publisher.publish("fee", createValue(2, 0));
+    unused = client.async().put("marker", createValue(3, 0));
+
+    var next =
+        cluster.writes.takeExchange(exchange -> hasIndex(exchange, 2) || hasIndex(exchange, 3));
+    assertThat(hasIndex(next, 2)).isFalse();
+    applyWrites(starved);
+    cluster.writes.takeExchange(exchange -> hasIndex(exchange, 2));
+  }
+
+  private static boolean hasIndex(
+      FakeEndpoint.Exchange<WriteRequests, WriteResponses> exchange, int index) {
+    return exchange.request().getRequestsList().stream()
+        .anyMatch(request -> parseIndex(request) == index);
   }
 
   @Test
