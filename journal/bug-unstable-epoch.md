@@ -13,15 +13,13 @@ In the same way, the leader could acknowledge a write that the others' barriers 
 which one flagged non-voter beside a running cluster does too.
 
 **Fix.** An epoch starts only after a majority has stored an entry of its term. A voter with such a term now counts toward no barrier until it has the epoch,
-so no barrier can miss one. While a voter is being replaced, the log's majority may not intersect the layout's. So a node that has an epoch also counts only the replies that have it.
+so no barrier can miss one. That needs the log's majority to intersect the layout's, which the replacement of a voter beside a demoted one does not ensure.
+So a node that has an epoch also counts only the replies that have it, and acknowledges no write until a later revision is stable. No node takes another's epoch as proof that its own entries are stable.
 
-**Rejected.** The second rule alone leaves the acknowledged write, and a follower that has freed its values to load the snapshot.
+**Rejected.** The leader's rules alone leave a follower that has freed its values to load the snapshot, and a read that follows a barrier from just before the epoch.
 An epoch that waits in the feed like an entry would need a new snapshot format.
 
-**What remains.** The leader can still acknowledge a write too early if an epoch starts during the replacement of a voter, and a majority of the new voters
-is running but has received neither that write nor the new term.
-
 **Cost.** Running nodes refuse lookups from the moment that a majority has the flag's term until a majority has loaded the epoch's snapshot.
-Every fact is STALE right after that in any case.
+Every fact is STALE right after that in any case. A write that was pending at the epoch passes through the log once more.
 
-**Tests.** `UnstableEpochTest` forces both wrong answers. `VoterRepliesTest` covers the second rule.
+**Tests.** `UnstableEpochTest` forces both wrong answers. `VoterRepliesTest` and `EvidenceFeedTest.epochOfAnotherNodeMakesNoEntryStable` cover the other rules.

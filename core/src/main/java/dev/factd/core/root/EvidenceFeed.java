@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
@@ -131,8 +132,11 @@ final class EvidenceFeed {
     }
   }
 
+  /** Another node's epoch may not be stable yet, and may have lost the entries in this feed. */
   void learnStableRevision(long revision) {
-    knownStableRevision = Math.max(knownStableRevision, revision);
+    if (!RecoveryEpoch.isBetween(receivedRevision, revision)) {
+      knownStableRevision = Math.max(knownStableRevision, revision);
+    }
   }
 
   void receiveSync(int senderId, Sync sync) {

@@ -63,6 +63,7 @@ public final class RootReplica implements StateMachine {
   private Members members = new Members(List.of(), List.of());
   private long leaderStartRevision;
   private boolean isCaughtUp;
+  private boolean isStartingEpoch;
 
   /**
    * Creates the replica without opening it.
@@ -206,7 +207,8 @@ public final class RootReplica implements StateMachine {
   public void submitWrite(
       WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
     WriteResponse earlier = state.history.findResult(request.getId());
-    if (earlier != null) {
+    // Only a later revision shows that an epoch, and so each write that it has applied, is stable.
+    if (earlier != null && state.table.getRevision() > state.table.getRecoveryEpoch()) {
       future.complete(earlier);
     } else {
       pendingWrites.addWrite(request, cancellation, future);
@@ -258,7 +260,9 @@ public final class RootReplica implements StateMachine {
     }
     for (int index = 0; index < entry.getWritesCount(); index++) {
       WriteRequest request = entry.getWrites(index).getRequest();
-      pendingWrites.completeWrite(request, applied.responses().get(index));
+      if (!isStartingEpoch) {
+        pendingWrites.completeWrite(request, applied.responses().get(index));
+      }
       if (leader != null) {
         leader.onWriteApplied(request);
       }
@@ -357,9 +361,12 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void startEpoch(long epoch) {
-    // The voters that would confirm the stability of the last entries may no longer exist.
+    // The voters that would confirm the stability of the last entries may no longer exist. Their
+    // writes stay pending, and get their results when they are sent again.
     feed.learnStableRevision(feed.getReceivedRevision());
+    isStartingEpoch = true;
     feed.applyStableEntries();
+    isStartingEpoch = false;
     ClusterLayout layout =
         survivorIds.isEmpty()
             ? getLayout()

@@ -44,6 +44,28 @@ class EvidenceFeedTest {
     assertThat(sync.getEntriesCount()).isEqualTo(ENTRY_COUNT);
   }
 
+  @Test
+  void epochOfAnotherNodeMakesNoEntryStable() {
+    List<Long> appliedRevisions = new ArrayList<>();
+    EvidenceFeed feed =
+        new EvidenceFeed(
+            3,
+            new RootState(new EvidenceTable()),
+            new StoppedLoop(),
+            (revision, _) -> appliedRevisions.add(revision));
+    feed.setInitialVoters(List.of(0, 1, 2));
+    feed.receiveEntry(
+        FeedEntry.newBuilder().setRevision(1).setPayload(createEntry(1).toByteString()).build());
+
+    feed.learnStableRevision(1_000_000);
+    feed.applyStableEntries();
+    assertThat(appliedRevisions).isEmpty();
+
+    feed.learnStableRevision(2);
+    feed.applyStableEntries();
+    assertThat(appliedRevisions).containsExactly(1L);
+  }
+
   private static RootEntry createEntry(long revision) {
     RootEntry.Builder entry = RootEntry.newBuilder();
     entry.addWritesBuilder().getRequestBuilder().addChangesBuilder().setDeleteFact("" + revision);

@@ -11,11 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Replica;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Node 0 has started the root group's epoch, and the running voters 1 and 2 lack its snapshot. */
 class UnstableEpochTest {
@@ -43,23 +46,45 @@ class UnstableEpochTest {
     assertThat(context.waitUntilValid("quote").getVersion()).isGreaterThan(noticeVersion);
   }
 
-  /** The epoch applies the committed entries of its log, although they may not be stable. */
   @SeededTest
   void lookupIsRefusedAfterAWriteThatOnlyTheEpochHasApplied(long seed) {
     TestCluster context = startWithValidQuote(seed);
-    List.of(1, 2).forEach(nodeId -> context.getReplica(nodeId, ROOT_GROUP).delayApply(10 * SECOND));
-    context.network.dropMessages(matchNode(0, PEER_CHANNEL));
-    WriteRequest write = context.createWrite(Writer.createPut("rate", 2));
-    var _ = context.getApi(0).write(write);
-    context.runFor(100);
-
-    startEpochOnNodeZero(context);
-    context.network.dropMessages(matchNode(0));
-    context.waitFor(context.getApi(0).write(write));
+    var _ = applyWriteOnlyOnNodeZero(context, context.createWrite(Writer.createPut("rate", 2)));
 
     assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_REFUSED);
     context.healNetwork();
     context.waitUntilValid("quote");
+  }
+
+  @SeededTest
+  void writeIsNotAcknowledgedUntilAMajorityHasTheEpoch(long seed) {
+    TestCluster context = startWithValidQuote(seed);
+    WriteRequest write = context.createWrite(Writer.createPut("rate", 2));
+    CompletableFuture<WriteResponse> pendingAttempt = applyWriteOnlyOnNodeZero(context, write);
+    CompletableFuture<WriteResponse> retry = context.getApi(0).write(write);
+    context.runFor(5_000);
+
+    assertThat(pendingAttempt).isCompletedExceptionally();
+    assertThat(retry).isCompletedExceptionally();
+    context.healNetwork();
+    WriteResponse response = context.callWithRetries(api -> api.write(write));
+    assertThat(response.getOutcome()).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
+    assertThat(RecoveryEpoch.isBetween(0, response.getRevision())).isFalse();
+  }
+
+  /**
+   * The epoch applies the committed entries of its log, although they may not be stable. Returns
+   * the attempt that is pending at that time.
+   */
+  private static CompletableFuture<WriteResponse> applyWriteOnlyOnNodeZero(
+      TestCluster context, WriteRequest write) {
+    List.of(1, 2).forEach(nodeId -> context.getReplica(nodeId, ROOT_GROUP).delayApply(10 * SECOND));
+    context.network.dropMessages(matchNode(0, PEER_CHANNEL));
+    CompletableFuture<WriteResponse> attempt = context.getApi(0).write(write);
+    context.runFor(100);
+    startEpochOnNodeZero(context);
+    context.network.dropMessages(matchNode(0));
+    return attempt;
   }
 
   private static TestCluster startWithValidQuote(long seed) {
