@@ -34,6 +34,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-test-support</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <finalName>factd-cli</finalName>

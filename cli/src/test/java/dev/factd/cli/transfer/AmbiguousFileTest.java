@@ -1,8 +1,10 @@
 package dev.factd.cli.transfer;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.cli.common.CommandException;
@@ -10,6 +12,7 @@ import dev.factd.cli.common.Definitions;
 import dev.factd.cli.transfer.ImportRecord.EvidenceRow;
 import dev.factd.cli.transfer.SpreadsheetRowFilter.Action;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file is either read as its author meant it, or refused with the line and the cause. */
 class AmbiguousFileTest {
@@ -192,6 +196,17 @@ class AmbiguousFileTest {
     assertRefused(
         "key,value\nname/lamp,\"Aurora lamp\nname/desk,Oak desk\n" + lastRow + "\"\n",
         "line 2: the quoted cell in column 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rows have the form of a text with several lines",
+      withExceptions = OpenBugException.class)
+  void refusesStrayQuotationMarksAroundRowsThatLookLikeAText() {
+    Throwable error =
+        catchThrowable(() -> readRecords("key,value\nlamp,\"Aurora\ntv, Monitor 27\"\n"));
+
+    assertBugIsFixed(() -> assertThat(error).isInstanceOf(CommandException.class));
   }
 
   @Test

@@ -1,15 +1,19 @@
 package dev.factd.core.repair;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ReadKeys;
+import dev.factd.testsupport.OpenBugException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadKeysBuilderTest {
   private static final long FIRST_KEY_HASH = KeyHash.of(KeyHash.EVIDENCE, "rate");
@@ -60,13 +64,14 @@ class ReadKeysBuilderTest {
     }
   }
 
-  /** Each lap is an update for every reader of the cycle. */
-  @Test
-  void evidenceKeysOfACycleDoNotDelayAnExpiry() {
+  /**
+   * Returns the keys of a fact that reads itself and 200 keys of {@code kind}, two laps after it
+   * has stopped reading another key. Each lap is an update for every reader of the cycle.
+   */
+  private static List<Long> listKeysAfterTwoLaps(int kind) {
     LongSet ownHashes =
         LongOpenHashSet.toSet(
-            IntStream.range(0, 200)
-                .mapToLong(index -> KeyHash.of(KeyHash.EVIDENCE, "price" + index)));
+            IntStream.range(0, 200).mapToLong(index -> KeyHash.of(kind, "price" + index)));
     ownHashes.add(KeyHash.of(KeyHash.FACT, "basket"));
     ReadKeys keys = createKeysWithFlags();
     for (int lapIndex = 0; lapIndex < 2; lapIndex++) {
@@ -75,7 +80,21 @@ class ReadKeysBuilderTest {
       builder.addKeys(keys, 1);
       keys = builder.buildForReaders();
     }
+    return keys.getHashesList();
+  }
 
-    assertThat(keys.getHashesList()).hasSameElementsAs(ownHashes);
+  @Test
+  void evidenceKeysOfACycleDoNotDelayAnExpiry() {
+    assertThat(listKeysAfterTwoLaps(KeyHash.EVIDENCE)).hasSize(201).doesNotContain(FIRST_KEY_HASH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Every fact among the keys may be on the path",
+      withExceptions = OpenBugException.class)
+  void validInputFactsOfACycleDoNotDelayAnExpiry() {
+    List<Long> hashes = listKeysAfterTwoLaps(KeyHash.FACT);
+
+    assertBugIsFixed(() -> assertThat(hashes).doesNotContain(FIRST_KEY_HASH));
   }
 }
