@@ -70,8 +70,10 @@ def test_interrupt_at_any_call_of_a_change_leaves_no_lock_held(node: FakeNode, o
 
     for event_index in itertools.count():
         with Client(node.address) as client:
-            client.get("key")
+            if operation != "publish":
+                client.get("key")
             if not interrupt_change(client, event_index):
+                check_is_not_held(*client._cluster.client_locks)
                 return
 
 

@@ -80,6 +80,7 @@ class ReadKeysBuilderTest {
       builder.addKeys(keys, 1);
       keys = builder.buildForReaders();
     }
+    assertThat(keys.getHashesList()).containsAll(ownHashes);
     return keys.getHashesList();
   }
 

@@ -83,9 +83,9 @@ class MemoryLimitsTest {
     }
   }
 
-  private static Key[] createRateKeys(int count) {
+  private static Key[] createRateKeys(String prefix, int count) {
     return IntStream.range(0, count)
-        .mapToObj(index -> Key.ofEvidence("r" + index))
+        .mapToObj(index -> Key.ofEvidence(prefix + index))
         .toArray(Key[]::new);
   }
 
@@ -93,7 +93,7 @@ class MemoryLimitsTest {
   @Test
   void firstCommitIsAdmittedWithItsPostings() {
     try (TestCluster context = new TestCluster(1)) {
-      context.defineFact("quote", createRateKeys(13));
+      context.defineFact("quote", createRateKeys("r", 13));
       ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
       setUsedPercent(context, 95);
 
@@ -126,7 +126,7 @@ class MemoryLimitsTest {
   @Test
   void growthAfterARecoveryCountsEachKeyOfACommit() {
     try (TestCluster context = new TestCluster(1)) {
-      Key[] inputs = createRateKeys(20);
+      Key[] inputs = createRateKeys("rate/", 20);
       IntStream.range(0, 1_000).forEach(index -> context.defineFact("quote/" + index, inputs));
       context.startWorker();
       context.runFor(20_000);

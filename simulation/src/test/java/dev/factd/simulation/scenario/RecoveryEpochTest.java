@@ -26,11 +26,14 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.RecoveryChecker;
+import dev.factd.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -232,8 +235,16 @@ class RecoveryEpochTest {
   }
 
   /** The recovered layout abandons the move, whose destination already is the only voter. */
-  @SeededTest
-  void forcedShardContinuesFromTheDestinationOfAnAbandonedMove(long seed) {
+  @Test
+  void forcedShardContinuesFromTheDestinationOfAnAbandonedMove() {
+    long answerCount =
+        LongStream.rangeClosed(1, 30).filter(RecoveryEpochTest::forceAfterAbandonedMove).count();
+
+    assertThat(answerCount).as("runs in which the source has answered").isGreaterThanOrEqualTo(3);
+  }
+
+  /** Returns whether the move's source has answered. Its removal goes on, so it may exit first. */
+  private static boolean forceAfterAbandonedMove(long seed) {
     TestCluster context = TestCluster.startWithSpareNode(seed, 1);
     SimulatedConsensus consensus = context.cluster.getConsensus();
     Disk oldDisk = consensus.copyDisk(0);
@@ -249,11 +260,22 @@ class RecoveryEpochTest {
     consensus.replaceDisk(0, consensus.copyDisk(0).replaceLog(SHARD_GROUP, oldDisk));
 
     List.of(0, 1).forEach(nodeId -> context.cluster.startWithRecoveryFlag(nodeId, Set.of(0, 1)));
-    // The removal of node 0 goes on, so it may exit before it has answered.
+    SimulatedProcess source = context.cluster.getNode(0).getProcess();
+    List<FactStatus> answers = new ArrayList<>();
+    for (int millis = 0; millis < 20_000 && source.isRunning(); millis += 10) {
+      var _ =
+          context.startLookup(0, "quote", 0).thenAccept(result -> answers.add(result.getStatus()));
+      context.runFor(10);
+    }
+    answers.removeIf(FactStatus.FACT_STATUS_REFUSED::equals);
     context.waitUntilReady(1);
 
+    assertThat(answers)
+        .as("the source's answers with seed %d", seed)
+        .isSubsetOf(FactStatus.FACT_STATUS_STALE);
     assertThat(context.waitFor(context.startLookup(1, "quote", 1_000)).getStatus())
         .isEqualTo(FactStatus.FACT_STATUS_STALE);
+    return !answers.isEmpty();
   }
 
   /** Node 0 is gone, and only the last node has its disk. It is a learner or a voter. */
