@@ -12,6 +12,7 @@ import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -41,6 +42,11 @@ final class BlockedBatches {
     boolean isClosureStale;
     // Negative if the watch must be refreshed.
     long refreshedUpdateCount = -1;
+
+    /** Whether an input was deleted at {@link #checkedRevision}. Only for a partial wait. */
+    boolean hasDeletedInput;
+
+    long checkedRevision;
   }
 
   private final LeaderTerm term;
@@ -136,9 +142,34 @@ final class BlockedBatches {
       } else if (task.isWaitPartial && limiter.countFreeRequests() == 0) {
         budget -= REFRESH_COST;
         needsPass = true;
+        requestDeletedInput(task, watch, wait);
+        if (watch.hasDeletedInput) {
+          onRefresh.accept(task);
+        }
       } else if (wait.hasUpdateAfter(watch.refreshedUpdateCount)) {
         refreshWatch(task, watch, wait);
         onRefresh.accept(task);
+      }
+    }
+  }
+
+  /** One deleted input withdraws the fact, so it is requested even at the task limit. */
+  private void requestDeletedInput(Task task, Watch watch, InputWait wait) {
+    long revision = term.evidence().getRevision();
+    if (task.batchHints == null || watch.checkedRevision == revision) {
+      return;
+    }
+    watch.checkedRevision = revision;
+    watch.hasDeletedInput = false;
+    budget -= task.batchHints.size();
+    for (InputRef hint : task.batchHints) {
+      RootRecord row = hint.isFact() ? term.evidence().getRecord(hint.getHash()) : null;
+      if (row != null && row.isDeleted()) {
+        watch.hasDeletedInput = true;
+        if (wait.getInputs().stream().noneMatch(input -> input.getRef().equals(hint))) {
+          wait.addInput(hint, task.readLevel, false);
+        }
+        return;
       }
     }
   }

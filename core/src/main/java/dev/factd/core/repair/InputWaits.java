@@ -87,6 +87,11 @@ final class InputWaits {
     }
     tasks.setState(task, Task.State.WAITING);
     task.isWaitPartial = requestCount < missingInputs.size();
+    if (task.isWaitPartial) {
+      LeaseHistory history = task.getOrCreateHistory();
+      history.hasFewerMissingInputs = missingInputs.size() < history.missingInputCount;
+      history.missingInputCount = missingInputs.size();
+    }
     InputWait wait = new InputWait(subscriber, task.isAwaited, () -> advanceWait(task));
     task.inputWait = wait;
     task.waitCount++;
@@ -165,7 +170,8 @@ final class InputWaits {
       }
     } else if (wait.areAllDelivered()) {
       task.hasReceivedInputs = !task.isWaitPartial;
-      task.waitCount -= (byte) (task.isWaitPartial ? 1 : 0);
+      task.waitCount -=
+          (byte) (task.isWaitPartial && task.getOrCreateHistory().hasFewerMissingInputs ? 1 : 0);
       tasks.enqueue(task, true);
     } else if (task.waitCount == 1) {
       tasks.defer(task, BLOCKED_RECHECK_NANOS);

@@ -36,6 +36,15 @@ final class LeaseHistory {
   /** The number of the last such update. */
   long unconfirmedUpdateNumber;
 
+  /** The inputs that were missing at the start of the last partial wait. */
+  int missingInputCount = Integer.MAX_VALUE;
+
+  /**
+   * Whether they were fewer than at the wait before. Otherwise the wait counts toward the limit,
+   * since new copies of inputs may evict those that earlier waits have received.
+   */
+  boolean hasFewerMissingInputs;
+
   /** Reads that were parked because no input arrived. */
   int readTimeoutCount;
 

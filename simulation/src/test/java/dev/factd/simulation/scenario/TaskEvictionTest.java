@@ -443,6 +443,69 @@ class TaskEvictionTest {
     }
   }
 
+  @Test
+  void batchReaderOfADeletedFactIsWithdrawnWhileCyclesFillTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put(COST_FUNCTION, 1);
+      context.functionVersions.put("loop", 1);
+      List<String> keys =
+          defineFacts(context, 40, new Program(COST_FUNCTION, QUOTE.steps(), 1_000, 0));
+      context.defineFact("total", keys.stream().map(Key::ofFact).toArray(Key[]::new));
+      context.startWorker();
+      context.waitUntilValid("total");
+      context.functionVersions.remove(COST_FUNCTION);
+      context.runFor(1_000);
+      new ManualWorker(context, TestCluster.SHARD_LEADER).readAllFactsAtOnce();
+      context.functionVersions.put(FUNCTION, 2);
+      for (int index = 0; index < MAX_TASK_COUNT / 5; index++) {
+        defineLoop(context, "loop/" + index);
+      }
+      context.runFor(3_000);
+      limitTasks(context);
+      context.putEvidence("rate", 2);
+      context.runFor(3_000);
+
+      context.deleteFact(keys.getLast());
+      context.runFor(3_000);
+
+      assertThat(getLastNotice(context, "total").getIsWithdrawn()).isTrue();
+    }
+  }
+
+  /** The total's node has no replica of the inputs, which exceed its cache of copies. */
+  @Test
+  void totalWithMoreRemoteInputsThanItsCacheRunsWhileCyclesFillTheLimit() {
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
+      context.functionVersions.put(COST_FUNCTION, 1);
+      context.functionVersions.put("loop", 1);
+      List<String> keys =
+          IntStream.range(0, 2_000)
+              .mapToObj(index -> context.findKey("cost/" + index + "/", 1))
+              .toList();
+      keys.forEach(
+          key -> context.defineFact(key, new Program(COST_FUNCTION, QUOTE.steps(), 1_000, 0)));
+      String total = context.findKey("total", 0);
+      context.defineFact(total, keys.stream().map(Key::ofFact).toArray(Key[]::new));
+      context.startWorker();
+      context.waitUntilValid(total);
+      for (int index = 0; index < MAX_TASK_COUNT / 5; index++) {
+        defineLoop(context, context.findKey("loop/" + index + "/", 0));
+      }
+      context.runFor(3_000);
+      limitTasks(context);
+      long version = getLastNotice(context, total).getVersion();
+
+      context.putEvidence("rate", 2);
+      context.runFor(20_000);
+
+      assertThat(getLastNotice(context, total).getVersion()).isGreaterThan(version);
+    }
+  }
+
+  private static void defineLoop(TestCluster context, String key) {
+    context.defineFact(key, new Program("loop", List.of(new Program.Read(Key.ofFact(key))), 10, 0));
+  }
+
   private static List<String> defineReadersOfCost(TestCluster context) {
     List<String> keys =
         defineFacts(

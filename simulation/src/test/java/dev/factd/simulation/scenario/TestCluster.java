@@ -118,24 +118,29 @@ final class TestCluster implements AutoCloseable {
   }
 
   static TestCluster startWithSpareNodes(long seed, int replicaCount, int spareNodeCount) {
-    return startWithOneShard(seed, replicaCount, replicaCount, spareNodeCount);
+    return startNodes(seed, replicaCount, replicaCount, spareNodeCount, 1);
   }
 
   /** Starts three root voters with one shard, and {@code learnerCount} further members. */
   static TestCluster startWithLearners(long seed, int learnerCount) {
-    return startWithOneShard(seed, 3 + learnerCount, 3, 0);
+    return startNodes(seed, 3 + learnerCount, 3, 0, 1);
   }
 
-  private static TestCluster startWithOneShard(
-      long seed, int nodeCount, int replicaCount, int spareNodeCount) {
+  /** Starts nodes that each have the only replica of one shard. */
+  static TestCluster startWithShardOnEachNode(long seed, int nodeCount) {
+    return startNodes(seed, nodeCount, 1, 0, nodeCount);
+  }
+
+  private static TestCluster startNodes(
+      long seed, int nodeCount, int replicaCount, int spareNodeCount, int shardCount) {
     return new TestCluster(
         seed,
         new ClusterSettings(
             nodeCount,
             spareNodeCount,
             replicaCount,
-            1,
-            1,
+            shardCount,
+            shardCount,
             NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
             NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
             NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
