@@ -10,6 +10,6 @@
 
 **Also examined,** by reading. A relayed stream holds one message in each direction. Frames that the peer transport relays share its bound of 128 MiB for each peer and lane.
 
-**Cost.** Large relayed calls can get `RESOURCE_EXHAUSTED` while any target is paused.
+**Cost.** Large relayed calls can get `RESOURCE_EXHAUSTED` while any target is paused. A [later fix](bug-stalled-relay-target.md) limits that to the calls for the paused node.
 
 **Test.** `GrpcServerTest.relayBoundsItsUnansweredUnaryRequests`.

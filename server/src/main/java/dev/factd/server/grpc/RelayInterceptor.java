@@ -16,7 +16,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class RelayInterceptor implements ServerInterceptor {
   private final Supplier<CompletableFuture<Topology>> topologySupplier;
   private final IntPredicate isLinkCut;
   private final RelayChannels channels;
-  private final AtomicLong unaryByteCount = new AtomicLong();
+  private final RelayBudget budget = new RelayBudget();
 
   /**
    * @param caFile null if the nodes use no TLS
@@ -94,8 +93,7 @@ public final class RelayInterceptor implements ServerInterceptor {
     relayedHeaders.merge(headers, Set.of(Headers.AUTHORIZATION, Headers.CLUSTER_UID));
     relayedHeaders.put(Headers.NODE_ID, Integer.toString(targetId));
     relayedHeaders.put(RELAYED, Integer.toString(nodeId));
-    RelayedCall<Q, R> relayedCall =
-        new RelayedCall<>(call, targetId, loop, isLinkCut, unaryByteCount);
+    RelayedCall<Q, R> relayedCall = new RelayedCall<>(call, targetId, loop, isLinkCut, budget);
     var _ =
         topologySupplier
             .get()

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.factd.protocol.Headers;
-import dev.factd.protocol.Limits;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -17,7 +16,6 @@ import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,22 +25,14 @@ import org.jspecify.annotations.Nullable;
  * owns the state.
  */
 final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
-  /** The limit of {@link #unaryByteCount}. One request may exceed it. */
-  static final long MAX_UNARY_BYTES = Limits.MAX_MESSAGE_BYTES;
-
-  /** A status request to one node must not fail because another node is paused. */
+  /** A status request must not fail because of other clients' large requests. */
   private static final int MAX_EXEMPT_BYTES = 1 << 10;
 
   private final ServerCall<Q, R> inbound;
   private final int targetId;
   private final Executor loop;
   private final IntPredicate isLinkCut;
-
-  /**
-   * The size of the node's relayed requests that are unanswered and have no flow control: gRPC
-   * buffers the single request of a call for as long as its target does not read.
-   */
-  private final AtomicLong unaryByteCount;
+  private final RelayBudget budget;
 
   private final CallOptions options =
       CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
@@ -60,12 +50,12 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       int targetId,
       Executor loop,
       IntPredicate isLinkCut,
-      AtomicLong unaryByteCount) {
+      RelayBudget budget) {
     this.inbound = inbound;
     this.targetId = targetId;
     this.loop = loop;
     this.isLinkCut = isLinkCut;
-    this.unaryByteCount = unaryByteCount;
+    this.budget = budget;
   }
 
   void start(Channel channel, Metadata headers) {
@@ -112,9 +102,9 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     if (isAbandoned && channel != null && countedBytes > MAX_EXEMPT_BYTES) {
       HealthGrpc.newFutureStub(channel)
           .check(HealthCheckRequest.getDefaultInstance())
-          .addListener(() -> unaryByteCount.addAndGet(-countedBytes), loop);
+          .addListener(() -> budget.releaseBytes(targetId, countedBytes), loop);
     } else {
-      unaryByteCount.addAndGet(-countedBytes);
+      budget.releaseBytes(targetId, countedBytes);
     }
   }
 
@@ -142,7 +132,9 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     } else {
       close(
           Status.RESOURCE_EXHAUSTED.withDescription(
-              "this node has over " + MAX_UNARY_BYTES + " bytes of unanswered relayed requests"));
+              "the unanswered relayed requests for that node exceed its share of at most "
+                  + RelayBudget.MAX_TARGET_BYTES
+                  + " bytes"));
     }
   }
 
@@ -151,8 +143,12 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       return true;
     }
     int byteCount = request.getSerializedSize();
+    if (byteCount > MAX_EXEMPT_BYTES && !budget.hasCapacity(targetId)) {
+      return false;
+    }
     countedBytes += byteCount;
-    return unaryByteCount.getAndAdd(byteCount) < MAX_UNARY_BYTES || byteCount <= MAX_EXEMPT_BYTES;
+    budget.addBytes(targetId, byteCount);
+    return true;
   }
 
   @Override

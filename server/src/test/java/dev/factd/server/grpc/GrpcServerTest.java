@@ -169,11 +169,17 @@ final class GrpcServerTest {
 
   /** Returns a channel whose calls a second server relays to the first. */
   private Channel startRelay() throws IOException {
-    NodeInfo.Builder target =
-        NodeInfo.newBuilder().setId(2).setClientAddress("127.0.0.1:" + server.getPort());
-    startNode(0, Topology.newBuilder().addNodes(target).build());
+    startNode(0, Topology.newBuilder().addNodes(describeLastServer(2)).build());
+    return createRelayChannel(2);
+  }
+
+  private NodeInfo.Builder describeLastServer(int nodeId) {
+    return NodeInfo.newBuilder().setId(nodeId).setClientAddress("127.0.0.1:" + server.getPort());
+  }
+
+  private Channel createRelayChannel(int targetId) {
     Metadata headers = new Metadata();
-    headers.put(Headers.NODE_ID, "2");
+    headers.put(Headers.NODE_ID, Integer.toString(targetId));
     return ClientInterceptors.intercept(
         channel, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
@@ -619,13 +625,7 @@ final class GrpcServerTest {
           return answer.copy();
         };
     var relayed = FactdGrpc.newFutureStub(startRelay());
-    WriteRequest.Builder builder = WriteRequest.newBuilder();
-    builder
-        .addChangesBuilder()
-        .getPutBuilder()
-        .setValue(
-            ByteString.copyFrom(new byte[(int) (RelayedCall.MAX_UNARY_BYTES / admittedCount)]));
-    WriteRequest large = builder.build();
+    WriteRequest large = createLargeWrite((int) (RelayBudget.MAX_TARGET_BYTES / admittedCount));
     List<Future<WriteResponse>> calls = new ArrayList<>();
     for (int count = 0; count < admittedCount; count++) {
       calls.add(relayed.write(large));
@@ -645,6 +645,38 @@ final class GrpcServerTest {
   }
 
   @Test
+  void stalledTargetBlocksNoRelayToAnotherNode() throws Exception {
+    Topology.Builder topology = Topology.newBuilder().addNodes(describeLastServer(2));
+    startNode(1, Topology.getDefaultInstance());
+    startNode(0, topology.addNodes(describeLastServer(1)).build());
+    Semaphore arrivals = new Semaphore(0);
+    writeHandler =
+        _ -> {
+          arrivals.release();
+          return new CompletableFuture<>();
+        };
+    var stalled = FactdGrpc.newFutureStub(createRelayChannel(2));
+    WriteRequest large = createLargeWrite((int) (RelayBudget.MAX_TARGET_BYTES / 8));
+    for (int count = 0; count < 8; count++) {
+      var _ = stalled.write(large);
+      arrivals.acquire();
+    }
+    assertThatThrownBy(() -> stalled.write(large).get(60, TimeUnit.SECONDS))
+        .hasMessageContaining("unanswered relayed requests");
+
+    writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+
+    assertThat(FactdGrpc.newBlockingV2Stub(createRelayChannel(1)).write(large))
+        .isEqualTo(WriteResponse.getDefaultInstance());
+  }
+
+  private static WriteRequest createLargeWrite(int valueBytes) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    request.addChangesBuilder().getPutBuilder().setValue(ByteString.copyFrom(new byte[valueBytes]));
+    return request.build();
+  }
+
+  @Test
   void relayCountsExpiredRequestsUntilTheirTargetReadsAgain() throws Exception {
     CompletableFuture<Void> pause = new CompletableFuture<>();
     CompletableFuture<WriteResponse> resumption = new CompletableFuture<>();
@@ -656,9 +688,7 @@ final class GrpcServerTest {
         };
     Channel relay = startRelay();
     var relayed = FactdGrpc.newBlockingV2Stub(relay);
-    WriteRequest.Builder builder = WriteRequest.newBuilder();
-    builder.addChangesBuilder().getPutBuilder().setValue(ByteString.copyFrom(new byte[8 << 20]));
-    WriteRequest large = builder.build();
+    WriteRequest large = createLargeWrite(8 << 20);
     try {
       var _ = FactdGrpc.newFutureStub(relay).write(WriteRequest.getDefaultInstance());
       pause.get();
