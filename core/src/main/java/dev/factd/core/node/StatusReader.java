@@ -3,7 +3,6 @@ package dev.factd.core.node;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
-import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.protocol.ErrorCode;
@@ -89,7 +88,7 @@ final class StatusReader {
                       .setMemoryShortage(
                           member.memory.reports.describeShortage(member.getConfig().nodeId()))
                       .setMemoryWait(member.controller.describeMemoryWait())
-                      .setEvidenceCount(member.getEvidence().getRowCount(KeyHash.EVIDENCE));
+                      .setEvidenceCount(member.getEvidence().getEvidenceCount());
               member.root.fillStatus(status);
               if (!member.root.isOpen()) {
                 status

@@ -24,8 +24,8 @@ final class EvidenceRows {
   volatile long newestTombstoneRevision;
   volatile long newestDefinitionRevision;
 
-  // Excludes the queued tombstones whose keys have been written again.
-  int tombstoneCount;
+  // By kind. Excludes the queued tombstones whose keys have been written again.
+  final int[] tombstoneCounts = new int[KIND_COUNT];
   boolean lacksValues;
 
   EvidenceRows(int... expectedSizes) {
@@ -74,7 +74,7 @@ final class EvidenceRows {
     records[KeyHash.getKind(hash)].put(hash, encoded);
     long stored = record.version() * 2 + (isTombstone ? 1 : 0);
     long previous = versions[KeyHash.getKind(hash)].put(hash, stored);
-    tombstoneCount += (int) ((stored & 1) - (previous & 1));
+    tombstoneCounts[KeyHash.getKind(hash)] += (int) ((stored & 1) - (previous & 1));
     if (isTombstone) {
       tombstones.enqueue(record.version());
       tombstones.enqueue(hash);
@@ -109,7 +109,7 @@ final class EvidenceRows {
       if (versions[kind].get(hash) == version * 2 + 1) {
         versions[kind].remove(hash);
         records[kind].remove(hash);
-        tombstoneCount--;
+        tombstoneCounts[kind]--;
       }
     }
   }

@@ -126,9 +126,14 @@ public final class EvidenceTable {
     return rows.records[kind].getSize();
   }
 
+  /** Excludes tombstones. Runs on the node loop. */
+  public int getEvidenceCount() {
+    return getRowCount(KeyHash.EVIDENCE) - rows.tombstoneCounts[KeyHash.EVIDENCE];
+  }
+
   /** Runs on the node loop. */
   public int getTombstoneCount() {
-    return rows.tombstoneCount;
+    return Arrays.stream(rows.tombstoneCounts).sum();
   }
 
   /** Counts key changes. Every counted change is visible. */

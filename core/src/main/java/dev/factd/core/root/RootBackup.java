@@ -1,7 +1,6 @@
 package dev.factd.core.root;
 
 import dev.factd.consensus.StateMachine;
-import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.RootSnapshotHeader;
 import java.io.IOException;
@@ -39,9 +38,8 @@ public final class RootBackup {
     return header;
   }
 
-  /** Includes tombstones. */
   public int getEvidenceCount() {
-    return table.getRowCount(KeyHash.EVIDENCE);
+    return table.getEvidenceCount();
   }
 
   /** Captures the first state of a restored root group, whose log ends at {@code baseRevision}. */

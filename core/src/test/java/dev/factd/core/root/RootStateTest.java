@@ -149,7 +149,7 @@ class RootStateTest {
 
     rows.freeTombstones(60, 100);
 
-    assertThat(rows.tombstoneCount).isEqualTo(40);
+    assertThat(rows.tombstoneCounts[KeyHash.FACT]).isEqualTo(40);
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.Set;
 /**
  * Describes a verified backup.
  *
- * @param evidenceCount includes tombstones
  * @param danglingCount the facts that a restore makes stale, since an input version is missing
  */
 public record BackupSummary(

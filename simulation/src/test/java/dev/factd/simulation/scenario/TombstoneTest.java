@@ -36,6 +36,22 @@ class TombstoneTest {
     }
   }
 
+  @Test
+  void statusCountsNoTombstoneAsEvidence() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      context.putEvidence("fee", 1);
+
+      context.writeChange(DELETE_RATE);
+      context.writeChange(Change.newBuilder().setDeleteFact("quote").build());
+      context.runFor(500);
+
+      assertThat(context.getStatus(0).getTombstoneCount()).isEqualTo(2);
+      assertThat(context.getStatus(0).getEvidenceCount()).isEqualTo(1);
+      assertThat(context.getStatus(0).getShards(0).getFactCount()).isZero();
+    }
+  }
+
   @SeededTest
   void sweepDropsAParkedRunThatReadADeletedRecord(long seed) {
     try (TestCluster context = new TestCluster(seed, 1, 1 << 30, 2000)) {
