@@ -2,9 +2,17 @@ package dev.factd.raft.jraft;
 
 import com.alipay.sofa.jraft.NodeManager;
 import dev.factd.raft.rpc.Peers;
+import java.util.List;
 
 /** SOFAJRaft's process-wide state. */
 public final class LibrarySetup {
+  private static final List<String> FALSE_ERRORS =
+      List.of(
+          // TermStorage refuses a rejoining replica's own vote, and reports a disk error itself.
+          " failed to persist term=",
+          // The next leader completes or repeats the change.
+          "ConfigurationChangeDone, status: Status[EPERM<1008>: Leader stepped down]");
+
   private LibrarySetup() {}
 
   /** Call it before any class of SOFAJRaft is initialized. */
@@ -22,12 +30,10 @@ public final class LibrarySetup {
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }
 
-  /**
-   * Returns whether {@code logLine} is SOFAJRaft's report that it could not store its own vote.
-   * TermStorage refuses that vote until the replica has rejoined, and reports a disk error itself.
-   */
-  public static boolean isRefusedVoteMessage(String logLine) {
-    return logLine.contains("ERROR NodeImpl - ") && logLine.contains(" failed to persist term=");
+  /** Returns whether {@code logLine} is an error that SOFAJRaft logs on a healthy node. */
+  public static boolean isFalseError(String logLine) {
+    return logLine.contains("ERROR NodeImpl - ")
+        && FALSE_ERRORS.stream().anyMatch(logLine::contains);
   }
 
   /** SOFAJRaft starts a node only at an address that an RPC server has registered. */

@@ -43,7 +43,7 @@ public final class NonBlockingLogStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    if (LibrarySetup.isRefusedVoteMessage(new String(bytes, offset, length, ISO_8859_1))) {
+    if (LibrarySetup.isFalseError(new String(bytes, offset, length, ISO_8859_1))) {
       return;
     }
     if (!freeBytes.tryAcquire(length)) {
