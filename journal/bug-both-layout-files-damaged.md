@@ -9,7 +9,8 @@ but the directory had data, so it did. No write was lost. A single node, and thr
 
 **Fix.** The log and the manual name a remedy without an epoch: the file is the same on all nodes, so another member's copy serves. The wait itself stays.
 Accepting the layout of a restarted node would let nodes that a recovery has dropped count this one for their quorum.
+A refusal to start would be worse: beside a running member, the node recovers by itself.
 
 **Cost.** None.
 
-**Test.** `DamagedLayoutTest.layoutOfAnotherMemberReplacesBothFiles`.
+**Test.** `DamagedLayoutTest.layoutOfAnotherMemberReplacesBothFiles`. `DemotionTest.allVotersRestartAfterOneHasLostItsLayout` is expected to fail.

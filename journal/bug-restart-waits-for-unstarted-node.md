@@ -8,7 +8,9 @@
 
 **Fix.** A new node becomes a learner only after the leader has had a heartbeat from it. Before that it has no log. A node that the leader's process has seen as a voter needs no heartbeat.
 
-**What remains.** A node that an earlier release has added, or that a restored backup lists, is a learner already.
+**What remains.** A node that an earlier release has added, or that a restored backup lists, is a learner already. On real processes, the upgrade from 0.4.0 waited for such a node, and did not after its removal.
+Neither the layout nor the log says whether a learner has ever run, and a restore gives every listed node a root log. So the voters cannot tell it from a dead learner, which may have continued the cluster.
+The upgrade steps now say to start or remove it. `DemotionTest.allVotersRestartBesideADeadLearner` is expected to fail.
 
 **Cost.** A new node gets the root log about one heartbeat later.
 

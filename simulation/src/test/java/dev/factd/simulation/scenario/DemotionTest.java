@@ -374,6 +374,48 @@ class DemotionTest {
     }
   }
 
+  /** An added node that never started is such a learner if release 0.4.0 has added it. */
+  @Test
+  @ExpectedToFail(
+      value = "voters that have all restarted cannot rule out a recovery on the only learner",
+      withExceptions = OpenBugException.class)
+  void allVotersRestartBesideADeadLearner() {
+    try (TestCluster context = TestCluster.startWithLearners(1, 1)) {
+      List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
+      context.cluster.crashNode(3);
+      context.runFor(10_000);
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+      List.of(0, 1, 2).forEach(context.cluster::startNode);
+      context.runFor(30_000);
+
+      NodeStatus status = getStatus(context, 0);
+      assertBugIsFixed(() -> assertThat(status.getIsReady()).isTrue());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node without a layout cannot know whether a recovery has dropped the others",
+      withExceptions = OpenBugException.class)
+  void allVotersRestartAfterOneHasLostItsLayout() {
+    try (TestCluster context = new TestCluster(1)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      putRate(context);
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+      consensus.saveLayout(2, ClusterLayout.getDefaultInstance());
+      List.of(0, 1, 2).forEach(context.cluster::startNode);
+      context.runFor(30_000);
+      NodeStatus statusBeforeRemedy = getStatus(context, 0);
+
+      context.cluster.crashNode(2);
+      consensus.saveLayout(2, consensus.getSavedLayout(0));
+      startAndWaitUntilReady(context, 0, 1, 2);
+
+      assertBugIsFixed(() -> assertThat(statusBeforeRemedy.getIsReady()).isTrue());
+    }
+  }
+
   @SeededTest
   void flagOnTheEmptyDemotedNodeEndsTheWaitOfTheVoters(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
