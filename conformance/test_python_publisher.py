@@ -1,6 +1,7 @@
 """A publisher stays within what its link and its cluster take, and closing it loses no value."""
 
 import math
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -149,6 +150,26 @@ def test_flush_reports_an_unknown_outcome_instead_of_an_earlier_refusal(stream: 
 
     with pytest.raises(UnknownOutcomeError, match="rate"):
         stream.sender.flush()
+
+
+def test_every_concurrent_flush_reports_the_failure(stream: ManualStream, monkeypatch: pytest.MonkeyPatch) -> None:
+    stream.publish_value("rate", 0)
+    waiting_thread_ids = set()
+    wait = stream.sender._condition.wait
+
+    def record_wait(timeout_s: float | None) -> bool:
+        waiting_thread_ids.add(threading.get_ident())
+        return wait(timeout_s)
+
+    monkeypatch.setattr(stream.sender._condition, "wait", record_wait)
+    with ThreadPoolExecutor() as executor:
+        flushes = [executor.submit(stream.sender.flush) for _ in range(2)]
+        wait_until(lambda: len(waiting_thread_ids) == len(flushes))
+
+        stream.time_out_values()
+
+    assert [type(flush.exception()) for flush in flushes] == [UnknownOutcomeError] * 2
+    stream.sender.flush()
 
 
 def test_response_does_not_wait_for_a_publishing_thread(stream: ManualStream) -> None:

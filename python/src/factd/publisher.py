@@ -51,6 +51,18 @@ class _PendingValue:
     end_offset: int = 0
 
 
+@dataclass(eq=False)
+class _Flush:
+    failure: FactdError | None = None
+
+
+def _select_failure(first: FactdError | None, second: FactdError | None) -> FactdError | None:
+    """Prefer an unknown outcome, since any other failure would tell the caller that nothing has changed."""
+    if isinstance(second, UnknownOutcomeError) and not isinstance(first, UnknownOutcomeError):
+        return second
+    return first or second
+
+
 class Publisher:
     """Sends each key at most every 10 ms, without waiting for acknowledgements. Thread-safe.
 
@@ -74,7 +86,7 @@ class Publisher:
     def flush(self) -> None:
         """Wait for every value published so far, then raise the first failure since the last flush.
 
-        An unknown outcome takes precedence over other failures.
+        An unknown outcome takes precedence over other failures. Every flush that is running then raises too.
         """
         check_is_not_held(*self._locks)
         self._sender.flush()
@@ -121,6 +133,7 @@ class _Sender:
         self._next_send_time = 0.0
         self._last_refusal = "no node is reachable"
         self._first_failure: FactdError | None = None
+        self._running_flushes: set[_Flush] = set()
         self._stop_error: PermanentError | None = None
         self._refusal: PermanentError | None = None
         start_thread("publisher", self._run_timers)
@@ -154,18 +167,29 @@ class _Sender:
             self._refusal = error
 
     def flush(self) -> None:
-        with self._lock:
-            # An exception from a signal handler may have ended add_value before it woke the timer thread.
-            self._condition.notify_all()
-            for value in list(self._latest_values.values()):
-                while self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
-                    # A key that is published continuously has a new deadline with each value.
-                    if time.monotonic() > value.deadline and self._latest_values[value.locks] is not value:
-                        raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
-                    self._condition.wait(_EXPIRY_CHECK_INTERVAL_S)
-            failure, self._first_failure = self._first_failure, None
-        if failure:
-            raise failure
+        flush = _Flush()
+        try:
+            # Another flush may take the failure while this one waits for the lock.
+            self._running_flushes.add(flush)
+            with self._lock:
+                self._wait_for_values()
+                for target in self._running_flushes.copy():
+                    target.failure = _select_failure(target.failure, self._first_failure)
+                self._first_failure = None
+        finally:
+            self._running_flushes.discard(flush)
+        if flush.failure:
+            raise flush.failure
+
+    def _wait_for_values(self) -> None:
+        # An exception from a signal handler may have ended add_value before it woke the timer thread.
+        self._condition.notify_all()
+        for value in list(self._latest_values.values()):
+            while self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
+                # A key that is published continuously has a new deadline with each value.
+                if time.monotonic() > value.deadline and self._latest_values[value.locks] is not value:
+                    raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
+                self._condition.wait(_EXPIRY_CHECK_INTERVAL_S)
 
     def on_open(self, stream: Stream) -> None:
         with self._lock:
@@ -239,9 +263,8 @@ class _Sender:
     def _fail_value(self, value: _PendingValue, error: FactdError) -> None:
         is_latest = self._latest_values.get(value.locks) is value
         may_be_applied = (self._unresolved_counts[value.locks] if is_latest else value.unresolved_attempt_count) > 0
-        if may_be_applied and not isinstance(self._first_failure, UnknownOutcomeError):
-            self._first_failure = create_unknown_outcome(error)
-        self._first_failure = self._first_failure or error
+        failure = create_unknown_outcome(error) if may_be_applied else error
+        self._first_failure = _select_failure(self._first_failure, failure)
         self._finish_value(value, has_failed=True)
 
     def _finish_value(self, value: _PendingValue, *, has_failed: bool) -> None:

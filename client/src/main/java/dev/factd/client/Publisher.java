@@ -5,9 +5,11 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.internal.Cluster;
 import dev.factd.protocol.WriteResponse;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ public final class Publisher {
 
   /** The first failure since the last flush. */
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** For each running flush, the failure that it will throw. Guarded by itself. */
+  private final Set<AtomicReference<@Nullable Throwable>> flushFailures = new HashSet<>();
 
   Publisher(Cluster cluster, AsyncFactdClient client) {
     this.cluster = cluster;
@@ -72,17 +77,39 @@ public final class Publisher {
 
   /**
    * Waits for every published value, then throws the first failure since the last flush. An unknown
-   * outcome takes precedence over other failures.
+   * outcome takes precedence over other failures. Every flush that is running then throws too.
    */
   public void flush() {
+    AtomicReference<@Nullable Throwable> flushFailure = new AtomicReference<>();
+    synchronized (flushFailures) {
+      flushFailures.add(flushFailure);
+    }
+    try {
+      waitForValues();
+      moveFailureToFlushes();
+    } finally {
+      synchronized (flushFailures) {
+        flushFailures.remove(flushFailure);
+      }
+    }
+    Throwable error = flushFailure.get();
+    if (error != null) {
+      Throwables.throwIfUnchecked(error);
+    }
+  }
+
+  private void waitForValues() {
     CompletableFuture<?>[] completions =
         List.copyOf(valuesByWrite.values()).stream()
             .map(PendingValue::completion)
             .toArray(CompletableFuture<?>[]::new);
     cluster.await(() -> CompletableFuture.allOf(completions));
-    Throwable error = failure.getAndSet(null);
-    if (error != null) {
-      Throwables.throwIfUnchecked(error);
+  }
+
+  private void moveFailureToFlushes() {
+    synchronized (flushFailures) {
+      Throwable error = failure.getAndSet(null);
+      flushFailures.forEach(target -> target.accumulateAndGet(error, Publisher::selectFailure));
     }
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -290,6 +291,29 @@ class WriteTest extends ClientTestBase {
     client.close();
 
     assertThatThrownBy(publisher::flush).isInstanceOf(UnknownOutcomeException.class);
+  }
+
+  @Test
+  void everyConcurrentFlushReportsTheFailure() throws Exception {
+    Publisher publisher = connectPinnedClient().createPublisher();
+    var unused = publisher.publish("rate", VALUE);
+    var exchange = cluster.writes.takeExchange();
+    List<FutureTask<?>> flushes =
+        List.of(new FutureTask<>(publisher::flush, true), new FutureTask<>(publisher::flush, true));
+    for (FutureTask<?> flush : flushes) {
+      Thread thread = new Thread(flush);
+      thread.start();
+      while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+    }
+
+    respond(exchange, createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+
+    for (FutureTask<?> flush : flushes) {
+      assertThatThrownBy(flush::get).hasCauseInstanceOf(PermanentException.class);
+    }
+    publisher.flush();
   }
 
   @Test
