@@ -7,13 +7,14 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from types import FrameType
 from typing import Any
 
 import pytest
 from factd import Client, ClientOptions, FactdError, PermanentError
 from factd._cluster import Attempt
-from factd._signals import check_is_not_held
+from factd._signals import check_is_not_held, run_outside_main_thread
 from fakes import FakeNode
 from harness import TIMEOUT_S, wait_until
 
@@ -158,6 +159,43 @@ def test_interrupted_call_ends_its_attempt(node: FakeNode, monkeypatch: pytest.M
         client.get("key")
         wait_until(lambda: attempts and attempts[-1].wait_for_end())
         assert len(attempts) == 1
+
+
+def count_call_threads() -> int:
+    gc.collect()
+    return sum(thread.name == "factd-call" for thread in threading.enumerate())
+
+
+def test_interrupt_at_any_point_of_a_call_leaks_no_thread() -> None:
+    def run_call() -> None:
+        run_outside_main_thread(lambda: None, TIMEOUT_S)
+
+    for event_index in itertools.count():
+        run_call()
+        with suppress(KeyboardInterrupt):
+            if not run_with_handler(run_call, lambda: signal.default_int_handler(signal.SIGINT, None), event_index):
+                break
+
+    wait_until(lambda: count_call_threads() == 1)
+
+
+def test_threads_of_interrupted_calls_end_with_those_calls() -> None:
+    may_finish = threading.Event()
+
+    def interrupt_caller() -> None:
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+        may_finish.wait()
+
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        for _ in range(5):
+            with pytest.raises(KeyboardInterrupt):
+                run_outside_main_thread(interrupt_caller, 0.01)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+        may_finish.set()
+
+    wait_until(lambda: count_call_threads() == 1)
 
 
 def test_close_while_a_call_starts_fails_that_call(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -8,7 +8,7 @@ Nor do the changes that wait for an answer, because later changes wait for them.
 import os
 import sys
 import threading
-from collections import defaultdict
+import weakref
 from collections.abc import Callable, Iterable
 from concurrent.futures import CancelledError
 from contextlib import suppress
@@ -22,9 +22,21 @@ from factd.v1.common_pb2 import ErrorCode
 _Result = TypeVar("_Result")
 
 
+class _CallThread:
+    """The thread ends when this object is collected, so an exception from a signal handler cannot leak it."""
+
+    def __init__(self) -> None:
+        self.jobs: SimpleQueue[object] = SimpleQueue()
+        # The callback runs no Python code, in which an exception from a signal handler would be ignored.
+        sentinel = weakref.ref(self, self.jobs.put)
+        threading.Thread(target=_run_jobs, args=[self.jobs, sentinel], name="factd-call", daemon=True).start()
+
+
 @dataclass
 class _Job:
     function: Callable[[], Any]
+    # Cleared when the function has ended, because the traceback of an exception retains the job.
+    thread: _CallThread | None
     # Receives the result and the exception.
     outcomes: SimpleQueue[tuple[Any, BaseException | None]] = field(default_factory=SimpleQueue)
     # The main thread no longer waits, as after an exception from a signal handler.
@@ -37,9 +49,8 @@ class _ThreadState(threading.local):
 
 _thread_state = _ThreadState()
 
-# The job queues of the idle call threads. A forked process inherits no thread. There is a second thread only after
-# a signal handler has interrupted a call.
-_idle_queues_by_pid: defaultdict[int, list[SimpleQueue[_Job]]] = defaultdict(list)
+# A process keeps one idle call thread. A forked process inherits no thread.
+_idle_threads_by_pid: dict[int, _CallThread] = {}
 
 
 def run_outside_main_thread(function: Callable[[], _Result], poll_interval_s: float) -> _Result:
@@ -50,19 +61,16 @@ def run_outside_main_thread(function: Callable[[], _Result], poll_interval_s: fl
     """
     if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
         return function()
-    if idle_queues := _idle_queues_by_pid[os.getpid()]:
-        jobs = idle_queues.pop()
-    else:
-        jobs = SimpleQueue()
+    job = _Job(function, _idle_threads_by_pid.pop(os.getpid(), None))
+    if job.thread is None:
         try:
-            threading.Thread(target=_run_jobs, args=[jobs], name="factd-call", daemon=True).start()
+            job.thread = _CallThread()
         except RuntimeError:
             # No thread can start while the interpreter exits.
             return function()
-    job = _Job(function)
     outcome = None
     try:
-        jobs.put(job)
+        job.thread.jobs.put(job)
         while outcome is None:
             with suppress(Empty):
                 outcome = job.outcomes.get(timeout=poll_interval_s)
@@ -79,15 +87,16 @@ def check_is_not_cancelled() -> None:
         raise CancelledError
 
 
-def _run_jobs(jobs: SimpleQueue[_Job]) -> None:
+def _run_jobs(jobs: SimpleQueue[_Job], sentinel: object) -> None:
     outcome: tuple[Any, BaseException | None]
-    while True:
-        job = _thread_state.job = jobs.get()
+    while (job := jobs.get()) is not sentinel:
+        _thread_state.job = job
         try:
             outcome = job.function(), None
         except BaseException as error:
             outcome = None, error
-        _idle_queues_by_pid[os.getpid()].append(jobs)
+        _idle_threads_by_pid[os.getpid()] = cast(_CallThread, job.thread)
+        job.thread = None
         job.outcomes.put(outcome)
         # A client that nobody has closed can still be collected.
         del job, _thread_state.job, outcome
