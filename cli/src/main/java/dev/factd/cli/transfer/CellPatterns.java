@@ -17,6 +17,10 @@ final class CellPatterns {
               .formatted(TOTAL, TOTAL),
           Pattern.CASE_INSENSITIVE);
 
+  /** Matches "-----", "==" and Markdown's ":---". */
+  private static final Pattern RULER =
+      Pattern.compile(":?([-=_*~\\u2013\\u2014\\u2500\\u2550])\\1++:?");
+
   /** The forms of a failed formula's result, whose words depend on the spreadsheet's language. */
   private static final Pattern FORMULA_ERROR =
       Pattern.compile(
@@ -45,6 +49,10 @@ final class CellPatterns {
 
   static boolean isTotalLabel(String text) {
     return TOTAL_LABEL.matcher(PADDING.trimFrom(text)).matches();
+  }
+
+  static boolean isRuler(String text) {
+    return RULER.matcher(PADDING.trimFrom(text)).matches();
   }
 
   static boolean isFormulaError(String text) {

@@ -65,8 +65,10 @@ final class InputFile {
   }
 
   private void readRecords(SkipListener skipListener, RecordHandler handler) throws IOException {
+    boolean mayBeFromSpreadsheet = format != FileFormat.JSONL && !isExport;
     SpreadsheetRowFilter filter =
-        new SpreadsheetRowFilter(options, format != FileFormat.JSONL && !isExport, skipListener);
+        new SpreadsheetRowFilter(options, mayBeFromSpreadsheet, skipListener);
+    MixedDelimiterDetector delimiters = new MixedDelimiterDetector(options, mayBeFromSpreadsheet);
     List<String> errors = new ArrayList<>();
     try (TextInput input = TextInput.open(file, options.charset)) {
       RowReader rows =
@@ -83,13 +85,15 @@ final class InputFile {
           if (filter.shouldImport(row)) {
             ImportRecord record = parser.parseRow(row);
             rows.checkShape(row);
+            delimiters.addRow(row);
             handler.handleRecord(record);
           }
         } catch (BadRowException e) {
           errors.add(e.getMessage());
         }
       }
-    } catch (SyntaxException e) {
+      delimiters.checkRows(file);
+    } catch (SyntaxException | BadRowException e) {
       errors.add(e.getMessage());
     }
     if (errors.size() >= MAX_REPORTED_ERROR_COUNT) {

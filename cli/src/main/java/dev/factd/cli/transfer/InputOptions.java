@@ -56,7 +56,7 @@ final class InputOptions {
   @Option(
       names = "--allow-uneven-rows",
       description =
-          "Accept CSV rows with fewer cells than the header, or with further empty cells.")
+          "Accept CSV rows with fewer cells than the header, with further empty cells, or that seem to have another delimiter.")
   boolean allowUnevenRows;
 
   @Option(
@@ -76,7 +76,7 @@ final class InputOptions {
       names = "--total-rows",
       paramLabel = "refuse|skip|store",
       description =
-          "What to do with a CSV row whose key is a label such as Total. Default: refuse.")
+          "What to do with a CSV row whose key is a label such as Total, or with a ruler such as ---,---. Default: refuse.")
   SpreadsheetRowFilter.Action totalRows = SpreadsheetRowFilter.Action.REFUSE;
 
   @Option(

@@ -95,7 +95,8 @@ final class RowWriter {
         && (isFormula(text)
             || CellPatterns.isFormulaError(text)
             || BLANK_OR_SEVERAL_ROWS.matcher(text).matches()
-            || (column.equals(Columns.KEY) && CellPatterns.isTotalLabel(text))
+            || (column.equals(Columns.KEY)
+                && (CellPatterns.isTotalLabel(text) || CellPatterns.isRuler(text)))
             || columns.contains(CsvRowReader.normalizeCell(text)));
   }
 

@@ -1,5 +1,6 @@
 package dev.factd.cli.transfer;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,9 @@ final class SpreadsheetRowFilter {
   }
 
   private static final Pattern BLANK = Pattern.compile("[\\h\\p{Cf}]*");
+
+  /** A row of shorter cells is a record, such as that of the operator "==". */
+  private static final int MIN_RULER_LENGTH = 3;
 
   private final InputOptions options;
   private final boolean mayBeFromSpreadsheet;
@@ -31,7 +35,8 @@ final class SpreadsheetRowFilter {
 
   /** Returns false, and tells the listener, if an option says to skip {@code row}. */
   boolean shouldImport(Row row) throws BadRowException {
-    return (!mayBeFromSpreadsheet || (checkTotal(row) && checkErrors(row) && checkBlank(row)))
+    return (!mayBeFromSpreadsheet
+            || (checkTotal(row) && checkErrors(row) && checkBlank(row) && checkRuler(row)))
         && checkName(row, keyColumn)
         && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
   }
@@ -59,6 +64,18 @@ final class SpreadsheetRowFilter {
       }
     }
     return true;
+  }
+
+  private boolean checkRuler(Row row) throws BadRowException {
+    String key = row.getCell(keyColumn);
+    Collection<String> cells = row.cells().values();
+    boolean isRuler =
+        CellPatterns.isRuler(key)
+            && cells.stream().allMatch(cell -> cell.isEmpty() || CellPatterns.isRuler(cell))
+            && cells.stream().anyMatch(cell -> cell.length() >= MIN_RULER_LENGTH);
+    return !isRuler
+        || applyAction(
+            row, options.totalRows, "--total-rows", "the row of '" + key + "' looks like a ruler");
   }
 
   private boolean checkErrors(Row row) throws BadRowException {

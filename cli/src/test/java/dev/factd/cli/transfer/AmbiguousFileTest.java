@@ -176,6 +176,51 @@ class AmbiguousFileTest {
     assertThat(readEvidence(line)).containsExactly(key + "=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"---,---", "--,-----,", "=====,=====", ":---,---:", "___, ___"})
+  void rulerIsNoRecord(String ruler) throws IOException {
+    String text = "key,value\n" + ruler + "\na,1\n";
+    assertRefused(text, "line 2", "ruler", "--total-rows");
+    assertRefused(text.replace("value", "function"), "line 2", "ruler");
+    options.totalRows = Action.SKIP;
+    assertThat(readEvidence(text)).containsExactly("a=1");
+    options.totalRows = Action.STORE;
+    assertThat(readEvidence(text)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,---", "---,1", "-,-", "==,==", "-_-,-_-"})
+  void storesARowThatOnlyResemblesARuler(String row) throws IOException {
+    assertThat(readEvidence("key,value\n" + row)).containsExactly(row.replace(',', '='));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"b;2,5", "b; -1.299,00 \u20ac", "b;1,299.00", "b;2,5;new", "b;2,5\nc;3,75\nd,4"})
+  void refusesARowWithASemicolonAsItsDelimiter(String rows) throws IOException {
+    String text = "key,value\na,1\n" + rows + "\n";
+    assertRefused(text, "line 3", "semicolon", "--allow-uneven-rows");
+    assertRefused(text.replace("value", "function"), "line 3", "semicolon");
+    options.allowUnevenRows = true;
+    assertThat(readEvidence(text)).hasSize(1 + (int) rows.lines().count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\na,1\n\"b;2\",5",
+        "key,value\na,1\nb;2,\"5\"",
+        "key\tvalue\na\t1\nb;2\t5",
+        "value,key\n1,a\n5,b;2",
+        "key,value\na,1\ncpu;host=2,5",
+        "key,value\nb;2,5\nc;3,1.08",
+        "key,value\nb;2,5\nc;red,7",
+        "key,value\nrow;1,5\nrow;2,7"
+      })
+  void storesKeysWithASemicolonThatIsNoDelimiter(String text) throws IOException {
+    assertThat(readEvidence(text)).hasSize(2);
+  }
+
   @Test
   void refusesStrayQuotationMarksThatMergeRows() throws IOException {
     selectCatalogueColumns();
@@ -258,6 +303,10 @@ class AmbiguousFileTest {
     List<String> texts =
         List.of(
             "Total",
+            "---",
+            "___",
+            "b;2",
+            "5",
             "#N/A",
             "key",
             "value",
