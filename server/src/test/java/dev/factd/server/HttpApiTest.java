@@ -60,6 +60,29 @@ final class HttpApiTest {
   }
 
   @Test
+  void writeWithAnExpiredHistoryHasAnUnknownOutcome() throws Exception {
+    sendJson(
+        200,
+        "POST",
+        "/v1/write",
+        """
+        {'id': {'client_id': 77, 'sequence': 2, 'overlaps_earlier_write': true},
+         'changes': [{'put': {'key': 'expired/a', 'value': '2'}}]}""");
+
+    JsonNode error =
+        sendJson(
+            500,
+            "POST",
+            "/v1/write",
+            """
+            {'id': {'client_id': 77, 'sequence': 1},
+             'changes': [{'delete_evidence': 'expired/a'}, {'delete_evidence': 'expired/b'}]}""");
+
+    assertThat(error.get("code").asText()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(error.get("outcome").asText()).isEqualTo("HISTORY_EXPIRED");
+  }
+
+  @Test
   void writesReadsAndDeletesEvidence() throws Exception {
     String path = "/v1/evidence/rate/%E2%82%AC+1";
     long version = sendJson(200, "PUT", path + "?version=0", "1.08").get("version").asLong();

@@ -14,6 +14,7 @@ import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
@@ -127,6 +128,15 @@ final class ApiRoutes {
     WriteResponse response = node.write(request.build()).join();
     Map<String, Object> object = ProtoJson.toObject(response);
     object.remove("sequence");
+    if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
+      HttpException error =
+          new HttpException(
+              ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN,
+              "body.id has expired, and an earlier attempt may have been applied; read the keys, and give any further write a new id with a recent base_revision");
+      object.putAll(error.toObject());
+      call.sendJson(error.getStatusCode(), object);
+      return;
+    }
     call.sendJson(response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED ? 200 : 409, object);
   }
 
