@@ -13,6 +13,6 @@ The SDKs and the TypeScript subscriber have a gRPC stream to every node, so they
 and so stayed on a half-open connection for ever. It now uses gRPC's keepalive.
 
 **Cost.** One read a second for each stream. A stream ends in an outage of the whole cluster too, and if only the node's peer links are cut.
-A node that reaches a majority, but the client port of a shard's leader by no route, still only logs that.
+A node that reaches a majority, but the client port of a shard's leader by no route, has [a rule of its own](bug-http-stream-without-leader.md).
 
 **Tests.** `HttpNoticeFailoverTest`, and "a stream on a half-open connection is replaced" in `examples/typescript/src/subscriber.test.ts`.

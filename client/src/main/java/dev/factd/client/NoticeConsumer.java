@@ -1,6 +1,7 @@
 package dev.factd.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.base.CharMatcher;
 import dev.factd.client.internal.Cluster;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,6 +73,7 @@ public final class NoticeConsumer implements AutoCloseable {
 
   private final Map<Integer, ShardCursor> cursorsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, Long> subscriptionIdsByShard = new ConcurrentHashMap<>();
+  private final Set<ConsumeStream> openStreams = ConcurrentHashMap.newKeySet();
   private final boolean isAcknowledgementManual;
   private volatile boolean isStopping;
   private volatile @Nullable Throwable failure;
@@ -130,6 +133,17 @@ public final class NoticeConsumer implements AutoCloseable {
    */
   public Map<Integer, Long> getSubscriptionIds() {
     return Map.copyOf(subscriptionIdsByShard);
+  }
+
+  /**
+   * Returns the nodes that have responded on a stream that is still open. A shard whose leader is
+   * not among them delivers no notices.
+   */
+  public Set<Integer> getConnectedNodeIds() {
+    return openStreams.stream()
+        .filter(NodeStream::hasReceivedBytes)
+        .map(stream -> stream.getNode().getId())
+        .collect(toUnmodifiableSet());
   }
 
   /**
@@ -312,6 +326,7 @@ public final class NoticeConsumer implements AutoCloseable {
       super(
           node, FactdGrpc.getConsumeMethod(), ConsumeRequest.newBuilder().setIsProbe(true).build());
       sendRequest(ConsumeRequest.newBuilder().setHello(hello).build());
+      openStreams.add(this);
     }
 
     void sendAcknowledgements() {
@@ -352,6 +367,7 @@ public final class NoticeConsumer implements AutoCloseable {
 
     @Override
     protected void onEnd(Status status) {
+      openStreams.remove(this);
       List<Delivery> queued = new ArrayList<>();
       deliveries.drainTo(queued);
       for (Delivery delivery : queued) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import dev.factd.client.FactdClient;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -40,6 +41,26 @@ final class HttpNoticeFailoverTest {
         cluster.getProcess((leaderId + 2) % 3).pause();
         assertThat(readLines(lines).getLast()).contains("UNAVAILABLE", "no majority");
         assertThat(lines).isExhausted();
+      }
+    }
+  }
+
+  @Test
+  void streamEndsWhenNoRouteReachesTheClientPortOfAShardLeader(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startAllNodes();
+      try (FactdClient client = FactdClient.connect(cluster.createClientOptions())) {
+        client.subscribe("audit", "");
+      }
+      try (Stream<String> stream =
+          cluster.openStream(cluster.createRequest(0, "GET", "/v1/notices/audit", ""))) {
+        Files.writeString(directory.resolve("faults-2.properties"), "client_delay_ms=1000000");
+
+        assertThat(stream.limit(5 * HEARTBEAT_COUNT).filter(line -> line.startsWith("data: ")))
+            .singleElement()
+            .asString()
+            .contains("UNAVAILABLE", "client port", "[2]");
       }
     }
   }

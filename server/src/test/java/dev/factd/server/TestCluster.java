@@ -114,6 +114,7 @@ public final class TestCluster implements AutoCloseable {
             .addArguments("--shards", "" + shardCount)
             .addArguments("--data-directory", directory.resolve(dataDirectoryName).toString())
             .addArguments("--http-port", "" + getHttpPort(nodeId))
+            .addArguments("--enable-fault-injection")
             .addArguments("--http-allowed-hosts", "allowed.test");
     if (sslContext != null) {
       builder.addArguments("--security-directory", getCredential("node-" + nodeId).toString());

@@ -34,6 +34,7 @@ public abstract class NodeStream<Q, R extends Message> {
 
   private boolean isWritable = true;
   private volatile boolean isOpen = true;
+  private volatile boolean hasReceivedBytes;
 
   /** {@code node} must be connected. {@code probe} is a request with {@code is_probe}. */
   protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method, Q probe) {
@@ -44,7 +45,7 @@ public abstract class NodeStream<Q, R extends Message> {
     call =
         endpoint
             .getChannelTo(node.getId())
-            .newCall(method, endpoint.createCallOptions(() -> silentTickCount = 0));
+            .newCall(method, endpoint.createCallOptions(this::recordReceivedBytes));
     // Callbacks are later tasks of this thread, so none runs before the subclass is constructed.
     call.start(
         new ClientCall.Listener<R>() {
@@ -76,6 +77,11 @@ public abstract class NodeStream<Q, R extends Message> {
         },
         new Metadata());
     call.request(Math.max(1, node.getReceiveBufferBytes() / BUFFER_BYTES_PER_RESPONSE));
+  }
+
+  private void recordReceivedBytes() {
+    silentTickCount = 0;
+    hasReceivedBytes = true;
   }
 
   protected abstract void onResponse(R response);
@@ -148,6 +154,11 @@ public abstract class NodeStream<Q, R extends Message> {
   /** Becomes false before {@link #onEnd} runs. Any thread may call it. */
   public final boolean isOpen() {
     return isOpen;
+  }
+
+  /** Returns whether any part of a response has arrived. Any thread may call it. */
+  public final boolean hasReceivedBytes() {
+    return hasReceivedBytes;
   }
 
   /** Sends a request, or discards it if the stream is closed. */

@@ -8,6 +8,7 @@ import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.ShardInfo;
 import dev.factd.server.grpc.Errors;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +44,11 @@ final class NoticeRoutes {
 
   /** Each heartbeat has one probe, so this outlasts an election. */
   private static final int MAX_UNANSWERED_PROBE_COUNT = 6;
+
+  /**
+   * This many heartbeats outlast an election, or a connection timeout and the switch to a relay.
+   */
+  private static final int MAX_UNREACHABLE_HEARTBEAT_COUNT = 10;
 
   /**
    * @param ids the subscription's ids on this stream and the client's earlier ones
@@ -119,6 +126,7 @@ final class NoticeRoutes {
     CompletableFuture<Boolean> isEnded =
         stream.consumer().join().getTermination().thenApply(_ -> true);
     AtomicInteger unansweredProbeCount = new AtomicInteger();
+    int unreachableHeartbeatCount = 0;
     while (!isEnded
         .copy()
         .completeOnTimeout(false, HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
@@ -126,9 +134,27 @@ final class NoticeRoutes {
       call.getGrant().checkNotRevoked();
       checkSubscriptionIds(stream);
       checkMajority(unansweredProbeCount);
+      List<Integer> leaderIds = findUnreachableLeaders(stream.consumer().join());
+      unreachableHeartbeatCount = leaderIds.isEmpty() ? 0 : unreachableHeartbeatCount + 1;
+      if (unreachableHeartbeatCount > MAX_UNREACHABLE_HEARTBEAT_COUNT) {
+        throw new HttpException(
+            ErrorCode.ERROR_CODE_UNAVAILABLE,
+            "the node reaches no client port of the shard leaders %s, so it may miss notices; reconnect to another node"
+                .formatted(leaderIds));
+      }
       events.sendHeartbeat();
       events.sendId(stream.ids()::formatEventId);
     }
+  }
+
+  /** Uses the node's topology, because a consumer that reaches no client port has none. */
+  private List<Integer> findUnreachableLeaders(NoticeConsumer consumer) {
+    Set<Integer> connectedIds = consumer.getConnectedNodeIds();
+    return node.getTopology().join().getShardsList().stream()
+        .filter(shard -> shard.hasLeader() && !connectedIds.contains(shard.getLeader()))
+        .map(ShardInfo::getLeader)
+        .distinct()
+        .toList();
   }
 
   /** The consumer retries for ever, and only the HTTP client can move to another node. */
