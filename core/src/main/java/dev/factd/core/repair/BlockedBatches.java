@@ -43,6 +43,9 @@ final class BlockedBatches {
     // Negative if the watch must be refreshed.
     long refreshedUpdateCount = -1;
 
+    /** Whether the task limit has left inputs out of the wait. */
+    boolean isPartial;
+
     /** Whether an input was deleted at {@link #checkedRevision}. Only for a partial wait. */
     boolean hasDeletedInput;
 
@@ -82,8 +85,13 @@ final class BlockedBatches {
   /** Watches a WAITING task until {@link #removeTask}. */
   void addTask(Task task) {
     if (!watches.containsKey(task)) {
-      watches.put(task, new Watch());
+      Watch watch = new Watch();
+      watch.isPartial = task.isWaitPartial;
+      watches.put(task, watch);
       needsPass = true;
+      if (watch.isPartial) {
+        clearBatchKeys(Objects.requireNonNull(task.attempt));
+      }
     }
   }
 
@@ -139,7 +147,7 @@ final class BlockedBatches {
       budget -= wait.getInputs().size();
       if (watch.isClosureStale && task.batchHints == null) {
         onInputsLost.accept(task);
-      } else if (task.isWaitPartial && limiter.countFreeRequests() == 0) {
+      } else if (watch.isPartial && limiter.countFreeRequests() == 0) {
         budget -= REFRESH_COST;
         needsPass = true;
         requestDeletedInput(task, watch, wait);
@@ -166,7 +174,8 @@ final class BlockedBatches {
       RootRecord row = hint.isFact() ? term.evidence().getRecord(hint.getHash()) : null;
       if (row != null && row.isDeleted()) {
         watch.hasDeletedInput = true;
-        if (wait.getInputs().stream().noneMatch(input -> input.getRef().equals(hint))) {
+        if (wait.getInputs().stream()
+            .noneMatch(input -> InputRef.KEY_EQUALITY.equals(input.getRef(), hint))) {
           wait.addInput(hint, task.readLevel, false);
         }
         return;
@@ -178,10 +187,15 @@ final class BlockedBatches {
     watch.refreshedUpdateCount = subscriber.getUpdateCount();
     budget -= (long) REFRESH_COST * (wait.getInputs().size() + watch.validHashes.size());
     List<InputRef> hints = task.batchHints;
-    if (hints == null
-        || (watch.inputHashes.isEmpty() && !runAdmission.admitKeys(2 * hints.size()))) {
-      return;
+    if (hints != null
+        && (!watch.inputHashes.isEmpty() || runAdmission.admitKeys(2 * hints.size()))) {
+      watchInputs(task, watch, wait, hints);
     }
+    updateBatchKeys(Objects.requireNonNull(task.attempt), watch, wait);
+  }
+
+  private void watchInputs(Task task, Watch watch, InputWait wait, List<InputRef> hints) {
+    watch.isPartial = false;
     if (watch.inputHashes.isEmpty()) {
       watch.inputHashes = LongOpenHashSet.toSet(hints.stream().mapToLong(InputRef::getHash));
     }
@@ -207,7 +221,6 @@ final class BlockedBatches {
     Closure closure = builder.takeClosure();
     index.indexFact(task.hash, watch.closure, closure);
     watch.closure = closure;
-    updateBatchKeys(Objects.requireNonNull(task.attempt), watch, wait);
   }
 
   private void watchInput(Task task, Watch watch, InputWait wait, InputRef hint) {
@@ -228,23 +241,34 @@ final class BlockedBatches {
       wait.addInput(hint, task.readLevel, false);
     } else {
       task.isWaitPartial = true;
+      watch.isPartial = true;
       watch.refreshedUpdateCount = -1;
       needsPass = true;
     }
   }
 
-  /** While the repair of an input is making progress, the earlier keys remain. */
+  /**
+   * While the repair of a requested input is making progress, the earlier keys remain. They are
+   * unknown while an input is neither requested nor watched, since nothing would report its keys.
+   */
   private void updateBatchKeys(Attempt attempt, Watch watch, InputWait wait) {
-    List<RequestedInput> blocked =
+    List<RequestedInput> requested =
         wait.getInputs().stream()
             .filter(
-                input -> input.isBlocked() && watch.inputHashes.contains(input.getRef().getHash()))
+                input ->
+                    !input.isDelivered() && watch.inputHashes.contains(input.getRef().getHash()))
             .toList();
-    if (blocked.size() + watch.validHashes.size() == watch.inputHashes.size()
-        && !collectKeys(attempt, watch, blocked)) {
-      attempt.batchKeys = null;
-      attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
+    if (watch.inputHashes.isEmpty()
+        || requested.size() + watch.validHashes.size() != watch.inputHashes.size()
+        || (requested.stream().allMatch(RequestedInput::isBlocked)
+            && !collectKeys(attempt, watch, requested))) {
+      clearBatchKeys(attempt);
     }
+  }
+
+  private static void clearBatchKeys(Attempt attempt) {
+    attempt.batchKeys = null;
+    attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
   }
 
   /** Stores the keys in {@code attempt}. Returns false if they exceed a limit. */
