@@ -82,7 +82,7 @@ public final class ShardRepairs {
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver, budgets);
-    publisher = new InputPublisher(term, host, tasks);
+    publisher = new InputPublisher(term, host, host, tasks);
     taskLimiter =
         new TaskLimiter(term, tasks, finder, budgets, subscriber, publisher::hasSubscribers);
     definitions = new Definitions(term, host, tasks, taskLimiter, leases, index);

@@ -7,10 +7,13 @@ import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
@@ -300,6 +303,64 @@ class WithdrawalTest {
           .extracting(Notice::getIsWithdrawn)
           .containsExactly(false, false);
     }
+  }
+
+  @SeededTest
+  void inputThatOnlyADeposedLeaderLacksCausesNoWithdrawal(long seed) {
+    assertDeposedLeaderCausesNoWithdrawal(seed, false);
+  }
+
+  @SeededTest
+  void failureThatOnlyADeposedLeaderHasCausesNoWithdrawal(long seed) {
+    assertDeposedLeaderCausesNoWithdrawal(seed, true);
+  }
+
+  /** The quote's node has not heard of the new leader under which the cost has been committed. */
+  private static void assertDeposedLeaderCausesNoWithdrawal(long seed, boolean isFailure) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.electLeader(SHARD_GROUP + 1, TestCluster.SHARD_LEADER);
+      String cost = context.findKey("cost", 0);
+      String quote = commitQuoteBesideChain(context, cost, 0);
+      Definition definition =
+          context.catalog.createDefinition(cost, new Program("cost", List.of(), 10, 0), List.of());
+      context.catalog.addInitialDefinition(definition);
+      DefineRequest request = DefineRequest.newBuilder().addDefinitions(definition).build();
+      if (isFailure) {
+        context.waitFor(context.getApi(0).define(request));
+        ManualWorker worker = startCostWorker(context, TestCluster.SHARD_LEADER);
+        context.waitFor(
+            worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+        context.runFor(100);
+      }
+      context.network.dropMessages(
+          TestCluster.matchNode(TestCluster.SHARD_LEADER, SHARD_GROUP, Network.PEER_CHANNEL));
+      context.electLeader(SHARD_GROUP, 1);
+      context.waitFor(context.getApi(1).define(request));
+      ManualWorker worker = startCostWorker(context, 1);
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      context.network.dropMessages(
+          (senderId, receiverId, channel) ->
+              channel == SHARD_GROUP || channel == Network.PEER_CHANNEL);
+      context.runFor(1_500);
+      context.network.dropMessages(
+          (senderId, receiverId, channel) ->
+              channel == SHARD_GROUP || (senderId == 1 && channel == Network.PEER_CHANNEL));
+
+      context.putEvidence("mode", 1);
+      context.runFor(1_000);
+      assertThat(context.getReplica(TestCluster.SHARD_LEADER, SHARD_GROUP).isLeader()).isTrue();
+      context.healNetwork();
+
+      context.waitUntilValid(quote);
+      assertThat(context.collectNotices(quote))
+          .extracting(Notice::getIsWithdrawn)
+          .containsExactly(false, false);
+    }
+  }
+
+  private static ManualWorker startCostWorker(TestCluster context, int nodeId) {
+    return new ManualWorker(
+        context, nodeId, hello -> hello.getFunctionsBuilder(0).setFunction("cost"));
   }
 
   @SeededTest

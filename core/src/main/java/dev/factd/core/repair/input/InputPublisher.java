@@ -1,5 +1,6 @@
 package dev.factd.core.repair.input;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +10,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.fact.SegmentTransfer;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.notice.LeadershipCheck;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
@@ -23,14 +25,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes facts of this shard to the leaders that have requested them, as soon as they are VALID,
- * and tells them when a fact fails or is blocked. It needs no barrier: the receiver checks each
- * record, and checks it again when it commits.
+ * and tells them when a fact fails or is blocked. A commit needs no barrier: the receiver checks
+ * each record, and checks it again when it commits. A new cause revision follows a leadership
+ * check, because a later leader can define or commit the fact without a revision.
  */
 public final class InputPublisher {
   private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
@@ -76,6 +81,7 @@ public final class InputPublisher {
 
   private final LeaderTerm term;
   private final Repairs repairs;
+  private final LeadershipCheck leadership;
   private final ShardChannels channels;
   private final CoalescedTask publication;
   // The receiver lacks this shard's dictionary.
@@ -83,9 +89,13 @@ public final class InputPublisher {
   private final Int2ObjectMap<Reader> readers = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<List<Subscription>> subscriptions = new Long2ObjectOpenHashMap<>();
   private final LongLinkedOpenHashSet changedHashes = new LongLinkedOpenHashSet();
+  // The cause revisions that the present step has held back, by fact hash.
+  private final Map<Long, Long> unconfirmedRevisions = new LinkedHashMap<>();
 
-  public InputPublisher(LeaderTerm term, ShardRouter router, Repairs repairs) {
+  public InputPublisher(
+      LeaderTerm term, ShardRouter router, LeadershipCheck leadership, Repairs repairs) {
     this.term = term;
+    this.leadership = leadership;
     this.repairs = repairs;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_UPDATES);
     this.publication = new CoalescedTask(term.loop(), this::publishChanges);
@@ -210,10 +220,18 @@ public final class InputPublisher {
       publication.queueRun();
     }
     term.store().getTable().prefetchAll(batch);
-    batch.forEach(this::publishFact);
+    batch.forEach(hash -> publishFact(hash, 0));
+    if (!unconfirmedRevisions.isEmpty()) {
+      Map<Long, Long> revisions = ImmutableMap.copyOf(unconfirmedRevisions);
+      unconfirmedRevisions.clear();
+      leadership.confirmLeadership(
+          () -> revisions.forEach(this::publishFact),
+          () -> term.loop().execute(() -> revisions.keySet().forEach(this::onStatusChange)));
+    }
   }
 
-  private void publishFact(long hash) {
+  /** {@code confirmedRevision} is 0, or the fact's cause revision before a leadership check. */
+  private void publishFact(long hash, long confirmedRevision) {
     // A message promises that its records were current at its revision, so that is read first.
     long revision = term.evidence().getRevision();
     FactRecord record = term.store().get(hash);
@@ -236,20 +254,27 @@ public final class InputPublisher {
           if (isPending
               || (record == null
                   && !term.store().getSplitState().ownsKey(update.getKey().toByteArray()))) {
-            return sendStatus(subscription, update);
+            return sendStatus(hash, subscription, update, confirmedRevision);
           } else if (record == null || !record.getKey().equals(update.getKey())) {
             update.setStatus(InputStatus.INPUT_STATUS_UNDEFINED).setCauseRevision(revision);
-            return sendStatus(subscription, update);
+            return sendStatus(hash, subscription, update, confirmedRevision);
           } else if (copy != null) {
             return sendCommit(subscription, record, update.setRecord(copy), revision);
           }
           repairs.requestRepair(record, subscription.request, update);
-          return sendStatus(subscription, update);
+          return sendStatus(hash, subscription, update, confirmedRevision);
         });
   }
 
-  /** Sends {@code update} unless the reader knows it. Returns false: the subscription goes on. */
-  private static boolean sendStatus(Subscription subscription, InputUpdate.Builder update) {
+  /**
+   * Sends {@code update} unless the reader knows it, or it needs a leadership check. Returns false:
+   * the subscription goes on.
+   */
+  private boolean sendStatus(
+      long hash, Subscription subscription, InputUpdate.Builder update, long confirmedRevision) {
+    if (confirmedRevision != 0 && update.getCauseRevision() > confirmedRevision) {
+      update.setCauseRevision(Math.max(confirmedRevision, subscription.sentCauseRevision));
+    }
     int readsHashCode = update.hasReadKeys() ? update.getReadKeys().hashCode() : 0;
     if (update.getStatus() != subscription.sentStatus
         || update.getUndefinedFactHash() != subscription.sentUndefinedHash
@@ -257,6 +282,10 @@ public final class InputPublisher {
         || readsHashCode != subscription.sentReadsHashCode
         || subscription.sentCauseRevision
             < Math.min(update.getCauseRevision(), subscription.request.getMinCauseRevision())) {
+      if (confirmedRevision == 0 && update.getCauseRevision() > subscription.sentCauseRevision) {
+        unconfirmedRevisions.put(hash, update.getCauseRevision());
+        return false;
+      }
       subscription.sentCauseRevision = update.getCauseRevision();
       subscription.sentReadsHashCode = readsHashCode;
       subscription.sentStatus = update.getStatus();
