@@ -16,4 +16,4 @@ That position no longer counts as a log. If it exceeds every real one, the survi
 
 **Cost.** The group then has fewer voters until the empty nodes have caught up.
 
-**Tests.** `RecoveryEpochTest.forcedRootGroupContinuesAlthoughMostListedVotersAreEmpty`, `ReopenedReplicaTest.survivorWaitsForAListedNodeThatLacksTheFlag`.
+**Tests.** `RecoveryEpochTest.forcedRootGroupContinuesAlthoughMostListedVotersAreEmpty`, `ReopenedReplicaTest.survivorWaitsForAListedNodeThatLacksTheFlag`, `survivorWithTheLogBecomesAVoterBesideOneThatOnlyReportsItsPosition`.

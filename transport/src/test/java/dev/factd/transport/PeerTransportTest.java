@@ -340,6 +340,7 @@ final class PeerTransportTest {
                 return receiver.messages.stream()
                     .anyMatch(message -> message.payload().hasRemaining());
               });
+      assertThat(nodes).noneMatch(node -> node.transport.isLosingLargeFrames());
     }
   }
 

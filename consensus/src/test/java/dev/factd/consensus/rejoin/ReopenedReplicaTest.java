@@ -180,6 +180,18 @@ class ReopenedReplicaTest {
     assertThat(host.rejoin.isRestored()).isTrue();
   }
 
+  /** Node 2 lacks the flag, so it reports the same position as the real log of node 3. */
+  @Test
+  void survivorWithTheLogBecomesAVoterBesideOneThatOnlyReportsItsPosition() {
+    CommittedMembers known = new CommittedMembers(OLD_WITH_LEARNER, new LogPosition(1, 4));
+    ScriptedHost host = openReplica(3, 4, OLD_WITH_LEARNER, known, Set.of(2, 3));
+    openReplica(2, 2, OLD_WITH_LEARNER, known, Set.of());
+
+    runRoundsAmong(Set.of(2, 3));
+
+    assertThat(host.members.voters()).containsExactly(2, 3);
+  }
+
   /** Otherwise a paused survivor would drop the voters that were added since. */
   @Test
   void lateSurvivorDoesNotForceMembersAfterTheEpochHasStarted() {

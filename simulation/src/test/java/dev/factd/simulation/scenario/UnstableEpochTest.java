@@ -10,6 +10,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -52,6 +53,27 @@ class UnstableEpochTest {
     var _ = applyWriteOnlyOnNodeZero(context, context.createWrite(Writer.createPut("rate", 2)));
 
     assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_REFUSED);
+    context.healNetwork();
+    context.waitUntilValid("quote");
+  }
+
+  @SeededTest
+  void noBarrierPassesWhileTheSnapshotOfTheEpochIsQueued(long seed) {
+    TestCluster context = startWithValidQuote(seed);
+    var _ = applyWriteOnlyOnNodeZero(context, context.createWrite(Writer.createPut("rate", 2)));
+    context.network.dropMessages(matchNode(0, PEER_CHANNEL));
+    context.getReplica(0, ROOT_GROUP).startElection();
+    for (int nodeId : List.of(1, 2)) {
+      Replica replica = context.getReplica(nodeId, ROOT_GROUP);
+      context.waitUntil(() -> RecoveryEpoch.isBetween(0, replica.getAppliedIndex()));
+      long revision = context.getStatus(nodeId).getTopology().getRevision();
+      assertThat(RecoveryEpoch.isBetween(0, revision)).isFalse();
+    }
+
+    var read = context.getApi(1).getEvidence(GetRequest.newBuilder().addKeys("rate").build());
+    context.waitUntil(read::isDone);
+
+    assertThat(read).isCompletedExceptionally();
     context.healNetwork();
     context.waitUntilValid("quote");
   }
