@@ -6,9 +6,10 @@
 
 **Cause.** Every key always had a write in the pipeline. One that timed out unsent lost its position, and the key's next value joined the tail again.
 
-**Fix.** During a backlog, the other keys wait until the values that follow a refused or unsent one have finished. No value was then older than 86 s in a run of 243 s.
+**Tried, and undone.** During a backlog, the other keys waited until the values that follow a refused or unsent one had finished. No value was then older than 86 s in a run of 243 s.
 Counting unknown outcomes as well did not help: on such a link nearly every write times out in a socket buffer, and still applies.
+That priority [stopped healthy keys without an error](bug-publisher-priority-blocks-keys.md), which is worse than this bug, whose values fail visibly.
 
-**Cost.** While a backlog lasts, a key whose writes keep being refused delays the other keys. A key with no next value at the time of its failure gets no priority.
+**Still open.** The next value must take over the position of the one that timed out, which the send queue does not support.
 
-**Test.** `WriteBacklogTest.otherKeysYieldTheBacklogToAKeyWhoseValueWasNotApplied`.
+**Test.** `WriteBacklogTest.keyKeepsItsQueuePositionWhenItsValueTimesOutUnsent` is expected to fail.

@@ -12,8 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The entry of all writes of one client. It holds the unsent values of all its publishers, and
@@ -21,9 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Futures complete outside its lock, because they run the user's callbacks.
  *
  * <p>While the {@link WriteBacklog} is full, a value stays here until the previous value of its key
- * has finished, so that a newer one can replace it. A submitted write is never replaced. A value
- * that has waited for one that was refused or never sent is starved. Other values also stay here
- * until it has finished, or the same keys could time out in every round.
+ * has finished, so that a newer one can replace it. A submitted write is never replaced.
  */
 final class WriteBuffer {
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -36,16 +32,7 @@ final class WriteBuffer {
       WriteRequest request,
       long startNanos,
       long timeoutNanos,
-      CompletableFuture<WriteResponse> future,
-      @Nullable CompletableFuture<WriteResponse> previousWrite) {
-    boolean isStarved() {
-      return previousWrite != null
-          && previousWrite.isCompletedExceptionally()
-          && previousWrite
-              .handle((response, error) -> !(error instanceof UnknownOutcomeException))
-              .getNow(false);
-    }
-
+      CompletableFuture<WriteResponse> future) {
     long getRemainingNanos(long nowNanos) {
       long stepNanos = Math.max(1, timeoutNanos / TIMEOUT_STEP_COUNT);
       return Math.max(0, timeoutNanos - (nowNanos - startNanos) / stepNanos * stepNanos);
@@ -64,9 +51,6 @@ final class WriteBuffer {
   /** The last published write of each key, until it has finished. Removals need no lock. */
   private final Map<String, CompletableFuture<WriteResponse>> lastWrites =
       new ConcurrentHashMap<>();
-
-  /** The starved values that are submitted and unfinished. */
-  private final AtomicInteger starvedCount = new AtomicInteger();
 
   WriteBuffer(WritePipeline pipeline, int maxPendingCount) {
     this.pipeline = pipeline;
@@ -97,10 +81,7 @@ final class WriteBuffer {
       UnsentValue replaced = unsentValues.get(key);
       CompletableFuture<WriteResponse> future =
           replaced == null ? new CompletableFuture<>() : replaced.future();
-      CompletableFuture<WriteResponse> previousWrite =
-          replaced == null ? lastWrites.get(key) : replaced.previousWrite();
-      unsentValues.put(
-          key, new UnsentValue(request, System.nanoTime(), timeoutNanos, future, previousWrite));
+      unsentValues.put(key, new UnsentValue(request, System.nanoTime(), timeoutNanos, future));
       return future;
     }
     if (activeKeys.size() < maxPendingCount) {
@@ -111,8 +92,7 @@ final class WriteBuffer {
 
   private boolean mustWait(String key) {
     CompletableFuture<WriteResponse> lastWrite = lastWrites.get(key);
-    return (starvedCount.get() > 0 || (lastWrite != null && !lastWrite.isDone()))
-        && pipeline.backlog.isFull();
+    return lastWrite != null && !lastWrite.isDone() && pipeline.backlog.isFull();
   }
 
   private CompletableFuture<WriteResponse> submitValue(
@@ -139,11 +119,6 @@ final class WriteBuffer {
       long nowNanos = System.nanoTime();
       for (var entry : List.copyOf(unsentValues.entrySet())) {
         addActiveKey(entry.getKey());
-        if (entry.getValue().isStarved()) {
-          sendValue(entry.getKey(), completions);
-        }
-      }
-      for (var entry : List.copyOf(unsentValues.entrySet())) {
         if (!mustWait(entry.getKey()) || entry.getValue().getRemainingNanos(nowNanos) == 0) {
           sendValue(entry.getKey(), completions);
         }
@@ -158,10 +133,6 @@ final class WriteBuffer {
     if (value != null) {
       CompletableFuture<WriteResponse> response =
           submitValue(key, value.request(), value.getRemainingNanos(System.nanoTime()));
-      if (value.isStarved()) {
-        starvedCount.incrementAndGet();
-        var unused = response.whenComplete((result, error) -> starvedCount.decrementAndGet());
-      }
       completions.add(() -> propagateResult(response, value.future()));
     }
   }

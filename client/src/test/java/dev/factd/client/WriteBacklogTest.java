@@ -2,7 +2,9 @@ package dev.factd.client;
 
 import static dev.factd.client.WriteTest.createOutcome;
 import static dev.factd.client.WriteTest.respond;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.factd.protocol.ErrorCode;
@@ -11,14 +13,17 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
+import dev.factd.testsupport.OpenBugException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that are made faster than the link or the cluster takes them. */
 class WriteBacklogTest extends ClientTestBase {
@@ -126,7 +131,7 @@ class WriteBacklogTest extends ClientTestBase {
   }
 
   @Test
-  void otherKeysYieldTheBacklogToAKeyWhoseValueWasNotApplied() throws Exception {
+  void keyWhoseValueWasRefusedDelaysNoOtherKey() throws Exception {
     FactdClient client = connectWithoutTimeout(10);
     Publisher publisher = client.createPublisher();
     for (int index = 0; index < 5; index++) {
@@ -141,16 +146,47 @@ class WriteBacklogTest extends ClientTestBase {
     var refused = cluster.writes.takeExchange(exchange -> hasIndex(exchange, 4));
     unused = publisher.publish("rate", createValue(1, 0));
     respond(refused, WriteTest.createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
-    var starved = cluster.writes.takeExchange(exchange -> hasIndex(exchange, 1));
+    cluster.writes.takeExchange(exchange -> hasIndex(exchange, 1));
 
     unused = publisher.publish("fee", createValue(2, 0));
     unused = client.async().put("marker", createValue(3, 0));
 
     var next =
         cluster.writes.takeExchange(exchange -> hasIndex(exchange, 2) || hasIndex(exchange, 3));
-    assertThat(hasIndex(next, 2)).isFalse();
-    applyWrites(starved);
-    cluster.writes.takeExchange(exchange -> hasIndex(exchange, 2));
+    assertThat(hasIndex(next, 2)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next value of the key joins the tail of the send queue",
+      withExceptions = OpenBugException.class)
+  void keyKeepsItsQueuePositionWhenItsValueTimesOutUnsent() {
+    List<Integer> receivedIndexes = new CopyOnWriteArrayList<>();
+    cluster.writes.setHandler(
+        exchange -> {
+          release.join();
+          exchange
+              .request()
+              .getRequestsList()
+              .forEach(write -> receivedIndexes.add(parseIndex(write)));
+          applyWrites(exchange);
+        });
+    FactdClient client = connectWithoutTimeout(1000);
+    Publisher publisher = client.createPublisher();
+    for (int index = 0; index < VALUE_COUNT; index++) {
+      var unused = publisher.publish("key" + index, createValue(index, 1_000_000));
+    }
+    Publisher expiringPublisher = client.withTimeout(Duration.ofMillis(200)).createPublisher();
+    var expired = expiringPublisher.publish("rate", createValue(100, 0));
+    var unused = publisher.publish("fee", createValue(101, 0));
+    unused = publisher.publish("rate", createValue(102, 0));
+    assertThatThrownBy(expired::join).hasCauseInstanceOf(FactdException.class);
+
+    release.complete(null);
+    publisher.flush();
+
+    assertBugIsFixed(
+        () -> assertThat(receivedIndexes.indexOf(102)).isLessThan(receivedIndexes.indexOf(101)));
   }
 
   private static boolean hasIndex(
