@@ -10,6 +10,7 @@
 
 **Result.** The tasks stop at about 230,000. The node survived five of six runs of the tester's script. In the other, it ran out of heap after 792,000 redefinitions.
 About 135 MB are live by then. The largest arrays, of 20 MiB together, belong to the queue of rows that wait for a sweep, which takes 16 bytes for each redefinition and doubles as it grows.
+[A later entry](bug-changed-keys-exhaust-heap.md) has the cause.
 
 **Cost.** None below the limit.
 

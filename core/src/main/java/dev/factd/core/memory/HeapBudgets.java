@@ -14,6 +14,16 @@ public final class HeapBudgets {
   /** A task that keeps an unsuccessful run takes up to 1.6 KiB, and counts as this many. */
   public static final int ATTEMPTED_TASK_WEIGHT = 6;
 
+  /** A changed key that has tasks takes about 0.7 KiB with its queue, and counts as this many. */
+  public static final int CAUSE_WEIGHT = 3;
+
+  // An entry of the queue of tombstones has 16 bytes, and the queue doubles as it grows.
+  private static final int HEAP_BYTES_PER_TOMBSTONE = 1024;
+  private static final int FEED_DIVISOR = 32;
+  // Above the size of the largest write.
+  private static final long MIN_FEED_BYTES = 9 << 20;
+  private static final long MAX_FEED_BYTES = 32 << 20;
+
   // A write also has copies in messages to the root leader, in its queue, and in the log.
   private static final int REQUEST_DIVISOR = 8;
   private static final long MIN_REQUEST_BYTES = 32 << 20;
@@ -65,6 +75,16 @@ public final class HeapBudgets {
    */
   public int weighCacheEntry(int byteCount) {
     return Ints.saturatedCast(byteCount * MAX_CACHE_BYTES / getMaxCacheBytes());
+  }
+
+  /** Returns the bytes of recent root entries that a node retains for its peers. */
+  public long getMaxFeedBytes() {
+    return Math.clamp(heapBytes / FEED_DIVISOR, MIN_FEED_BYTES, MAX_FEED_BYTES);
+  }
+
+  /** Returns the number of queued tombstones above which the shards sweep early. */
+  public long getMaxTombstoneCount() {
+    return heapBytes / HEAP_BYTES_PER_TOMBSTONE;
   }
 
   /** Returns the number of tasks that the node's leaders may have together. */

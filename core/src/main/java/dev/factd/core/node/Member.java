@@ -89,6 +89,8 @@ final class Member implements ShardHost, RootListener {
     this.calls =
         new ShardCalls(
             loop, directory, router::sendMessage, this::getShardCount, random.nextLong());
+    this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
+    this.memory = new MemoryReporter(this, environment, failureDetector);
     this.root =
         new RootReplica(
             config.nodeId(),
@@ -97,9 +99,8 @@ final class Member implements ShardHost, RootListener {
             directory,
             router::sendMessage,
             this::getVotingTerm,
+memory.admission.getBudgets(),
             this);
-    this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
-    this.memory = new MemoryReporter(this, environment, failureDetector);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
     this.voterStatus =

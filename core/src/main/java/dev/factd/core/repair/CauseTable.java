@@ -26,6 +26,7 @@ final class CauseTable {
   // The latest first. May hold causes that are no longer active.
   private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
   private long longHoldEndNanos;
+  private int usedCauseCount;
 
   CauseTable(LeaderTerm term) {
     this.term = term;
@@ -48,6 +49,16 @@ final class CauseTable {
 
   static boolean isKey(long causeHash) {
     return KeyHash.getKind(causeHash) != KeyHash.SEGMENT;
+  }
+
+  void addTaskCount(Cause cause, int delta) {
+    usedCauseCount += Integer.signum(cause.taskCount + delta) - Integer.signum(cause.taskCount);
+    cause.taskCount += delta;
+  }
+
+  /** Returns the number of causes that have a task. */
+  int getUsedCauseCount() {
+    return usedCauseCount;
   }
 
   void addActiveCount(Cause cause, int delta) {

@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -97,8 +98,10 @@ final class Sweeper {
    */
   private long getIntervalNanos() {
     long intervalMillis = host.getSweepIntervalMillis();
+    MemoryAdmission admission = host.getMemoryAdmission();
+    boolean isUrgent = admission.hasShortage() || term.evidence().getQueuedTombstoneCount() > admission.getBudgets().getMaxTombstoneCount();
     return TimeUnit.MILLISECONDS.toNanos(
-        host.getMemoryAdmission().hasShortage()
+        isUrgent
             ? Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS)
             : intervalMillis);
   }

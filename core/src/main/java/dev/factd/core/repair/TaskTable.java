@@ -155,7 +155,7 @@ final class TaskTable implements InputPublisher.Repairs {
       runs.addInheritedFact(record);
     }
     function.addStaleCount(1);
-    cause.taskCount++;
+    causes.addTaskCount(cause, 1);
     task.isAwaited = isAwaited(task.hash);
     task.readLevel = getReadLevel(task.hash);
     enqueue(task, false);
@@ -182,7 +182,7 @@ final class TaskTable implements InputPublisher.Repairs {
     dropAttempt(task);
     setState(task, Task.State.DONE);
     task.function.addStaleCount(-1);
-    task.cause.taskCount--;
+    causes.addTaskCount(task.cause, -1);
     tasks.remove(task.hash);
     runs.removeFact(task.hash);
     hintCache.removeHints(task);
@@ -190,10 +190,10 @@ final class TaskTable implements InputPublisher.Repairs {
 
   /** Returns the number of queued tasks that would take as much heap as these tasks. */
   int getWeightedCount() {
-    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size();
+    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size() + HeapBudgets.CAUSE_WEIGHT * causes.getUsedCauseCount();
   }
 
-  /** Like {@link #getWeightedCount()}, for one function's tasks. */
+  /** Like {@link #getWeightedCount()}, for one function's tasks without their causes. */
   long getWeightedCount(String function) {
     return workers.getStaleCount(function)
         + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1L) * attemptCounts.count(function);

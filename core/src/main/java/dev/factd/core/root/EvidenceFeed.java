@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.memory.HeapBudgets;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.RecoveryEpoch;
@@ -20,7 +21,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class EvidenceFeed {
   private static final int MAX_RETAINED_COUNT = 4096;
-  private static final long MAX_RETAINED_BYTES = 32 << 20;
   // A decoded entry can be ten times as large as its payload, and a replay receives many at once.
   private static final int MAX_DECODED_COUNT = 4;
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
@@ -57,6 +57,7 @@ final class EvidenceFeed {
   private final int nodeId;
   private final RootState state;
   private final EventLoop loop;
+  private final HeapBudgets budgets;
   private final Applier applier;
   private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
 
@@ -71,10 +72,11 @@ final class EvidenceFeed {
 
   private List<Integer> initialVoters = List.of();
 
-  EvidenceFeed(int nodeId, RootState state, EventLoop loop, Applier applier) {
+  EvidenceFeed(int nodeId, RootState state, EventLoop loop, HeapBudgets budgets, Applier applier) {
     this.nodeId = nodeId;
     this.state = state;
     this.loop = loop;
+    this.budgets = budgets;
     this.applier = applier;
   }
 
@@ -109,7 +111,7 @@ final class EvidenceFeed {
     receivedRevision = entry.getRevision();
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
-    while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > MAX_RETAINED_BYTES) {
+    while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {
       retainedBytes -= retained.remove().entry().getPayload().size();
     }
   }

@@ -21,6 +21,8 @@ final class EvidenceRows {
 
   // Pairs of hash and version, oldest first apart from those that came from a snapshot.
   final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
+  // The number of pairs in tombstones after the last freeTombstones.
+  volatile int queuedTombstoneCount;
   volatile long newestTombstoneRevision;
   volatile long newestDefinitionRevision;
 
@@ -101,7 +103,7 @@ final class EvidenceRows {
   void freeTombstones(long revision, int limit) {
     for (int count = 0; count < limit; count++) {
       if (tombstones.isEmpty() || tombstones.firstLong() > revision) {
-        return;
+        break;
       }
       long version = tombstones.dequeueLong();
       long hash = tombstones.dequeueLong();
@@ -112,5 +114,6 @@ final class EvidenceRows {
         tombstoneCounts[kind]--;
       }
     }
+    queuedTombstoneCount = tombstones.size() / 2;
   }
 }

@@ -136,6 +136,11 @@ public final class EvidenceTable {
     return Arrays.stream(rows.tombstoneCounts).sum();
   }
 
+  /** Returns a recent count of the changes that wait for a sweep. A key may count repeatedly. */
+  public int getQueuedTombstoneCount() {
+    return rows.queuedTombstoneCount;
+  }
+
   /** Counts key changes. Every counted change is visible. */
   public long getChangeCount() {
     return changeCount.get();

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.memory.HeapBudgets;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
@@ -78,6 +79,7 @@ public final class RootReplica implements StateMachine {
       LeaderDirectory directory,
       BiConsumer<Integer, PeerMessage> sender,
       IntToLongFunction votingTerms,
+      HeapBudgets budgets,
       RootListener listener) {
     this.loop = loop;
     // Positive, and exact as a JSON number.
@@ -85,7 +87,7 @@ public final class RootReplica implements StateMachine {
     this.directory = directory;
     this.sender = sender;
     this.listener = listener;
-    this.feed = new EvidenceFeed(nodeId, state, loop, this::applyStable);
+    this.feed = new EvidenceFeed(nodeId, state, loop, budgets, this::applyStable);
     this.exchange = new SyncExchange(nodeId, incarnation, loop, this, feed, sender, votingTerms);
     this.exchangeAdvance = new CoalescedTask(loop, exchange::advance);
     this.barrier = exchange.barrier;

@@ -1,5 +1,13 @@
 package dev.factd.core.root;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.factd.core.wire.MemoryReport;
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.core.memory.MemoryReports;
+import dev.factd.core.memory.MemoryAdmission;
+import com.google.protobuf.ByteString;
+import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.testing.GcFinalization;
@@ -21,7 +29,7 @@ class EvidenceFeedTest {
         new EvidenceFeed(
             0,
             new RootState(new EvidenceTable()),
-            new StoppedLoop(),
+            new StoppedLoop(), new HeapBudgets(),
             (revision, entry) -> {
               assertThat(entry).isEqualTo(createEntry(revision));
               appliedEntries.add(new WeakReference<>(entry));
@@ -44,6 +52,30 @@ class EvidenceFeedTest {
     assertThat(sync.getEntriesCount()).isEqualTo(ENTRY_COUNT);
   }
 
+  /** The 12 MiB of entries are 1/32 of 384 MiB. */
+  @ParameterizedTest
+  @CsvSource({"256, false", "512, true"})
+  void retainedEntriesTakeAShareOfTheHeap(long heapMib, boolean retainsFirstEntry) {
+    MemoryReport.Builder report = MemoryReport.newBuilder();
+    report.addLimitsBuilder().setKind(MemoryLimit.Kind.KIND_HEAP).setLimitBytes(heapMib << 20);
+    MemoryReports reports = new MemoryReports();
+    reports.recordReport(0, report.build(), true);
+    MemoryAdmission admission = new MemoryAdmission();
+    admission.update(reports, 1);
+    EvidenceFeed feed = new EvidenceFeed(0, new RootState(new EvidenceTable()), new StoppedLoop(), admission.getBudgets(), (_, _) -> {});
+    RootEntry.Builder entry = RootEntry.newBuilder();
+    entry.addWritesBuilder().getRequestBuilder().addChangesBuilder().getPutBuilder().setValue(ByteString.copyFrom(new byte[4096]));
+    ByteString payload = entry.build().toByteString();
+
+    for (long revision = 1; revision <= 3072; revision++) {
+      feed.receiveEntry(FeedEntry.newBuilder().setRevision(revision).setPayload(payload).build());
+    }
+
+    Sync.Builder sync = Sync.newBuilder();
+    feed.fillSync(1, sync, false);
+    assertThat(sync.getEntriesCount() > 0).isEqualTo(retainsFirstEntry);
+  }
+
   @Test
   void epochOfAnotherNodeMakesNoEntryStable() {
     List<Long> appliedRevisions = new ArrayList<>();
@@ -51,7 +83,7 @@ class EvidenceFeedTest {
         new EvidenceFeed(
             3,
             new RootState(new EvidenceTable()),
-            new StoppedLoop(),
+            new StoppedLoop(), new HeapBudgets(),
             (revision, _) -> appliedRevisions.add(revision));
     feed.setInitialVoters(List.of(0, 1, 2));
     feed.receiveEntry(

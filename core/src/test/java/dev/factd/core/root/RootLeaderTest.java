@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -74,7 +75,7 @@ class RootLeaderTest {
     RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(2).setStableRevision(7);
     entry.addWritesBuilder().setRequest(createNestedWrite(100));
     RootState state = new RootState(new EvidenceTable());
-    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), state::applyEntry);
+    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), state::applyEntry);
 
     feed.receiveEntry(
         FeedEntry.newBuilder().setRevision(7).setPayload(entry.build().toByteString()).build());

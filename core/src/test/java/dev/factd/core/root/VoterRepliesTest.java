@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.wire.Sync;
@@ -12,7 +13,7 @@ class VoterRepliesTest {
   @Test
   void roundNeedsAMajorityThatHasReceivedTheEpoch() {
     RootState state = new RootState(new EvidenceTable());
-    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), (_, _) -> {});
+    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), (_, _) -> {});
     feed.setInitialVoters(List.of(0, 1, 2));
     VoterReplies replies = new VoterReplies(feed, state.table);
     state.startEpoch(EPOCH);

@@ -63,6 +63,44 @@ class HeapBudgetTest {
   }
 
   @Test
+  void changedKeysCountTowardTheLimitOfTasks() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = IntStream.range(0, MAX_TASK_COUNT / 2).mapToObj(index -> "quote/" + index).toList();
+      keys.forEach(key -> context.defineFact(key, Key.ofEvidence("rate/" + key)));
+      commitAll(context, keys.size());
+      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+
+      keys.forEach(key -> context.putEvidence("rate/" + key, 1));
+
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3);
+      context.startWorker();
+      context.runFor(3_000);
+      assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
+      assertThat(getLeaderStatus(context).getIsScanning()).isFalse();
+    }
+  }
+
+  @Test
+  void longQueueOfTombstonesIsSweptEarly() {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, 32 << 10);
+      IntStream.range(0, 32).forEach(_ -> putAndDeleteRate(context));
+      context.runFor(3_000);
+      assertThat(context.getStatus(0).getTombstoneCount()).isOne();
+
+      putAndDeleteRate(context);
+      context.runFor(3_000);
+
+      assertThat(context.getStatus(0).getTombstoneCount()).isZero();
+    }
+  }
+
+  private static void putAndDeleteRate(TestCluster context) {
+    context.putEvidence("rate", 1);
+    context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+  }
+
+  @Test
   void factsWithoutAWorkerAndTheirLookupsLeaveRoomForAnotherFunction() {
     try (TestCluster context = new TestCluster(1)) {
       context.functionVersions.put("tax", 1);

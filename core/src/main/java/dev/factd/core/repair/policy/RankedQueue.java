@@ -1,6 +1,6 @@
 package dev.factd.core.repair.policy;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayDeque;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * insertion order. It deletes lazily, by dropping the elements that are no longer live.
  */
 final class RankedQueue<E> {
-  private final Long2ObjectSortedMap<ArrayDeque<E>> buckets = new Long2ObjectRBTreeMap<>();
+  // Each changed key has a queue, and an empty red-black tree takes 0.5 KiB more.
+  private final Long2ObjectSortedMap<ArrayDeque<E>> buckets = new Long2ObjectAVLTreeMap<>();
   private final Predicate<E> isLive;
 
   RankedQueue(Predicate<E> isLive) {
