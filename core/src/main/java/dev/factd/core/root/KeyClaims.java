@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import static dev.factd.core.root.HistoryRing.NO_SLOT;
 import dev.factd.protocol.WriteId;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -14,26 +15,21 @@ import java.util.Arrays;
  * state. Runs on the node loop.
  */
 final class KeyClaims {
-  static final int CAPACITY = 1 << 20;
   private static final int MAX_EVICTED_CLIENT_COUNT = 1 << 16;
   private static final int FIELD_COUNT = 4;
+  private static final int CLIENT_FIELD = 1;
+  private static final int SEQUENCE_FIELD = 2;
+  private static final int REVISION_FIELD = 3;
 
   /** The highest sequence number among a client's evicted claims, and the last revision. */
   private record Eviction(long sequence, long revision) {}
 
-  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
   private final Long2ObjectLinkedOpenHashMap<Eviction> evictionsByClient =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  // A ring of identity, client id, sequence number and revision.
-  private long[] ring = new long[FIELD_COUNT * 16];
-  private long addedCount;
+  private HistoryRing ring = new HistoryRing(FIELD_COUNT);
   // The last revision of any eviction that has left evictionsByClient.
   private long evictedThrough;
-
-  KeyClaims() {
-    offsets.defaultReturnValue(-1);
-  }
 
   /** Whether a later write of the client may have had a claim that is evicted. */
   boolean isExpired(WriteId id) {
@@ -43,22 +39,19 @@ final class KeyClaims {
   }
 
   boolean hasLaterClaim(long identity, long sequence) {
-    int offset = offsets.get(identity);
-    return offset >= 0 && ring[offset + 2] > sequence;
+    int slot = ring.findSlot(identity);
+    return slot != NO_SLOT && ring.getField(slot, SEQUENCE_FIELD) > sequence;
   }
 
   void addClaim(long identity, long clientId, long sequence, long revision) {
-    int offset = FIELD_COUNT * (int) (addedCount++ % CAPACITY);
-    if (offset == ring.length) {
-      ring = Arrays.copyOf(ring, 2 * ring.length);
-    } else if (addedCount > CAPACITY && offsets.remove(ring[offset], offset)) {
-      recordEviction(ring[offset + 1], ring[offset + 2], ring[offset + 3]);
+    int evictedSlot = ring.getNextEvictedSlot();
+    if (evictedSlot != NO_SLOT && ring.isNewest(evictedSlot)) {
+      recordEviction(ring.getField(evictedSlot, CLIENT_FIELD), ring.getField(evictedSlot, SEQUENCE_FIELD), ring.getField(evictedSlot, REVISION_FIELD));
     }
-    ring[offset] = identity;
-    ring[offset + 1] = clientId;
-    ring[offset + 2] = sequence;
-    ring[offset + 3] = revision;
-    offsets.put(identity, offset);
+    int slot = ring.addEntry(identity);
+    ring.setField(slot, CLIENT_FIELD, clientId);
+    ring.setField(slot, SEQUENCE_FIELD, sequence);
+    ring.setField(slot, REVISION_FIELD, revision);
   }
 
   private void recordEviction(long clientId, long sequence, long revision) {
@@ -71,14 +64,13 @@ final class KeyClaims {
   }
 
   boolean isEmpty() {
-    return addedCount == 0;
+    return ring.getSize() == 0;
   }
 
   /** Returns a copy that supports only {@link #writeTo} and {@link #isEmpty}. */
   KeyClaims copyForSnapshot() {
     KeyClaims copy = new KeyClaims();
-    copy.ring = ring.clone();
-    copy.addedCount = addedCount;
+    copy.ring = ring.copyForSnapshot();
     copy.evictedThrough = evictedThrough;
     copy.evictionsByClient.putAll(evictionsByClient);
     return copy;
@@ -92,13 +84,8 @@ final class KeyClaims {
       output.writeLong(entry.getValue().sequence());
       output.writeLong(entry.getValue().revision());
     }
-    int count = (int) Math.min(addedCount, CAPACITY);
-    output.writeInt(count);
-    for (long index = addedCount - count; index < addedCount; index++) {
-      for (int field = 0; field < FIELD_COUNT; field++) {
-        output.writeLong(ring[FIELD_COUNT * (int) (index % CAPACITY) + field]);
-      }
-    }
+    output.writeInt(ring.getSize());
+    ring.writeTo(output);
   }
 
   static KeyClaims readFrom(DataInputStream input) throws IOException {
@@ -111,5 +98,12 @@ final class KeyClaims {
       claims.addClaim(input.readLong(), input.readLong(), input.readLong(), input.readLong());
     }
     return claims;
+  }
+
+  /** Consumes the same bytes as {@link #readFrom}. */
+  static void skipEncoding(DataInputStream input) throws IOException {
+    input.skipNBytes(Long.BYTES);
+    input.skipNBytes(3L * Long.BYTES * input.readInt());
+    input.skipNBytes((long) FIELD_COUNT * Long.BYTES * input.readInt());
   }
 }

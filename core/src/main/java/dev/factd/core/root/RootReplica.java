@@ -411,6 +411,8 @@ public final class RootReplica implements StateMachine {
   private void releaseValuesBefore(long revision) {
     if (state.table.getRevision() < revision) {
       state.table.releaseValues();
+      // No entry applies meanwhile. A retry stays pending, and gets its result from the snapshot.
+      state.history = WriteHistory.createStartingAt(revision);
     }
   }
 

@@ -89,14 +89,17 @@ final class RootSnapshot implements StateMachine.Snapshot {
     return read(stream, _ -> true);
   }
 
-  /** The result has no rows unless {@code needsRows} accepts the snapshot's revision. */
+  /** The result has no rows and no history unless {@code needsRows} accepts the snapshot's revision. */
   static Contents read(InputStream stream, LongPredicate needsRows) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     RootSnapshotHeader header =
         new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
-    WriteHistory history = WriteHistory.readFrom(input);
-    int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
+    if (header == null) {
+      throw new EOFException("the root snapshot is empty");
+    }
     boolean keepsRows = needsRows.test(header.getRevision());
+    WriteHistory history = keepsRows ? WriteHistory.readFrom(input) : WriteHistory.skipEncoding(input);
+    int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
     EvidenceRows rows = keepsRows ? new EvidenceRows(rowCounts) : new EvidenceRows(0, 0, 0);
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
       RecordTable.readRecords(

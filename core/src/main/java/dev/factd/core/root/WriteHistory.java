@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import static dev.factd.core.root.HistoryRing.NO_SLOT;
 import com.google.common.hash.Hashing;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Condition;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteHistory {
   // The root log's first entry is never a write, so no record has this version.
   private static final long UNMATCHABLE_VERSION = 1;
-  private static final int CAPACITY = 1 << 20;
+  private static final int FIELD_COUNT = 3;
+  private static final int REVISION_FIELD = 1;
+  private static final int RESULT_FIELD = 2;
   // A result holds the outcome, this flag, 32 bits of the failed index, and the reserved flag.
   private static final int OVERWRITTEN_FLAG = 1 << 7;
   private static final int FAILED_INDEX_SHIFT = 8;
@@ -37,17 +40,11 @@ final class WriteHistory {
   private static final long CONDITION_FENCE = 0xC2B2AE3D27D4EB4FL;
 
   private KeyClaims claims = new KeyClaims();
-  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
 
   // A ring of triples: identity, revision, and a result. Entries before format 3 also store claims
   // here, with a client's sequence number in place of the result.
-  private long[] ring = new long[3 * 16];
-  private long addedCount;
+  private HistoryRing ring = new HistoryRing(FIELD_COUNT);
   private long evictedThrough;
-
-  WriteHistory() {
-    offsets.defaultReturnValue(-1);
-  }
 
   /** Returns an empty history, for which every write from before {@code revision} has expired. */
   static WriteHistory createStartingAt(long revision) {
@@ -62,24 +59,25 @@ final class WriteHistory {
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
-    int offset = offsets.get(identify(id));
-    if (offset < 0) {
+    int slot = ring.findSlot(identify(id));
+    if (slot == NO_SLOT) {
       return null;
     }
-    if ((ring[offset + 2] & KEPT_VERSION_FLAG) != 0) {
+    long result = ring.getField(slot, RESULT_FIELD);
+    if ((result & KEPT_VERSION_FLAG) != 0) {
       return WriteResponse.newBuilder()
-          .setRevision(ring[offset + 1])
+          .setRevision(ring.getField(slot, REVISION_FIELD))
           .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
-          .setVersion(ring[offset + 2] >>> FAILED_INDEX_SHIFT)
+          .setVersion(result >>> FAILED_INDEX_SHIFT)
           .build();
     }
     return buildResponse(
         WriteResponse.newBuilder()
-            .setRevision(ring[offset + 1])
-            .setOutcomeValue((int) ring[offset + 2] & (OVERWRITTEN_FLAG - 1))
-            .setIsOverwritten((ring[offset + 2] & OVERWRITTEN_FLAG) != 0)
-            .setIsRevisionReserved((ring[offset + 2] & RESERVED_FLAG) != 0)
-            .setFailedIndex((int) (ring[offset + 2] >>> FAILED_INDEX_SHIFT)));
+            .setRevision(ring.getField(slot, REVISION_FIELD))
+            .setOutcomeValue((int) result & (OVERWRITTEN_FLAG - 1))
+            .setIsOverwritten((result & OVERWRITTEN_FLAG) != 0)
+            .setIsRevisionReserved((result & RESERVED_FLAG) != 0)
+            .setFailedIndex((int) (result >>> FAILED_INDEX_SHIFT)));
   }
 
   /**
@@ -116,10 +114,10 @@ final class WriteHistory {
 
   /** Marks the result of {@code id}, unless it has been evicted, and returns the new response. */
   WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
-    int offset = offsets.get(identify(id));
-    if (offset >= 0) {
-      ring[offset + 2] =
-          response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0);
+    int slot = ring.findSlot(identify(id));
+    if (slot != NO_SLOT) {
+      ring.setField(slot, RESULT_FIELD,
+          response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0));
     }
     return buildResponse(
         response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));
@@ -128,8 +126,8 @@ final class WriteHistory {
   /** Whether a later write of the same client has changed the key. */
   boolean isOvertaken(WriteId id, long keyHash) {
     long identity = combine(~id.getClientId(), keyHash);
-    int offset = offsets.get(identity);
-    return (offset >= 0 && ring[offset + 2] > id.getSequence())
+    int slot = ring.findSlot(identity);
+    return (slot != NO_SLOT && ring.getField(slot, RESULT_FIELD) > id.getSequence())
         || claims.hasLaterClaim(identity, id.getSequence());
   }
 
@@ -196,17 +194,13 @@ final class WriteHistory {
   }
 
   private void add(long identity, long revision, long detail) {
-    int offset = 3 * (int) (addedCount++ % CAPACITY);
-    if (offset == ring.length) {
-      ring = Arrays.copyOf(ring, 2 * ring.length);
-    } else if (addedCount > CAPACITY) {
-      offsets.remove(ring[offset], offset);
-      evictedThrough = ring[offset + 1];
+    int evictedSlot = ring.getNextEvictedSlot();
+    if (evictedSlot != NO_SLOT) {
+      evictedThrough = ring.getField(evictedSlot, REVISION_FIELD);
     }
-    ring[offset] = identity;
-    ring[offset + 1] = revision;
-    ring[offset + 2] = detail;
-    offsets.put(identity, offset);
+    int slot = ring.addEntry(identity);
+    ring.setField(slot, REVISION_FIELD, revision);
+    ring.setField(slot, RESULT_FIELD, detail);
   }
 
   private static long combine(long first, long second) {
@@ -217,21 +211,16 @@ final class WriteHistory {
   WriteHistory copyForSnapshot() {
     WriteHistory copy = new WriteHistory();
     copy.claims = claims.copyForSnapshot();
-    copy.ring = ring.clone();
-    copy.addedCount = addedCount;
+    copy.ring = ring.copyForSnapshot();
     copy.evictedThrough = evictedThrough;
     return copy;
   }
 
   void writeTo(DataOutputStream output) throws IOException {
-    int count = (int) Math.min(addedCount, CAPACITY);
+    int count = ring.getSize();
     output.writeLong(evictedThrough);
     output.writeInt(claims.isEmpty() ? count : count | CLAIMS_FLAG);
-    for (long index = addedCount - count; index < addedCount; index++) {
-      for (int field = 0; field < 3; field++) {
-        output.writeLong(ring[3 * (int) (index % CAPACITY) + field]);
-      }
-    }
+    ring.writeTo(output);
     if (!claims.isEmpty()) {
       claims.writeTo(output);
     }
@@ -248,5 +237,16 @@ final class WriteHistory {
       history.claims = KeyClaims.readFrom(input);
     }
     return history;
+  }
+
+  /** Consumes the same bytes as {@link #readFrom}, and returns an empty history. */
+  static WriteHistory skipEncoding(DataInputStream input) throws IOException {
+    input.skipNBytes(Long.BYTES);
+    int header = input.readInt();
+    input.skipNBytes((long) FIELD_COUNT * Long.BYTES * (header & ~CLAIMS_FLAG));
+    if ((header & CLAIMS_FLAG) != 0) {
+      KeyClaims.skipEncoding(input);
+    }
+    return new WriteHistory();
   }
 }

@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.factd.core.wire.FeedEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -150,6 +152,24 @@ class RootStateTest {
     rows.freeTombstones(60, 100);
 
     assertThat(rows.tombstoneCounts[KeyHash.FACT]).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void historyOfAnUnneededSnapshotIsSkipped(int sequence) throws IOException {
+    RootState state = new RootState(new EvidenceTable());
+    WriteRequest write = createPut(1, sequence, "rate");
+    state.applyEntry(7, createEntry(write));
+    FeedEntry unstableEntry = FeedEntry.newBuilder().setRevision(8).build();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (RootSnapshot snapshot = new RootSnapshot(state, List.of(unstableEntry))) {
+      snapshot.writeTo(output);
+    }
+
+    RootSnapshot.Contents contents = RootSnapshot.read(new ByteArrayInputStream(output.toByteArray()), _ -> false);
+
+    assertThat(contents.history().findResult(write.getId())).isNull();
+    assertThat(contents.unstableEntries()).containsExactly(unstableEntry);
   }
 
   @Test

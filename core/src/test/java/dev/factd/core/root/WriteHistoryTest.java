@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.WriteId;
@@ -14,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WriteHistoryTest {
-  private static final long LAST_KEY_HASH = KeyClaims.CAPACITY;
+  private static final long LAST_KEY_HASH = HistoryRing.CAPACITY;
 
   private final WriteHistory history = new WriteHistory();
 
@@ -41,6 +43,24 @@ class WriteHistoryTest {
 
     assertThat(history.findResult(createId(1, 1))).isNull();
     assertThat(history.claimKey(createId(2, 4), LAST_KEY_HASH, 9, false)).isFalse();
+  }
+
+  /** The claims take 32 MiB, and their index 8 MiB. The index has doubled up to that size. */
+  @Test
+  void fullHistoryHasACompactIndexAndItsSnapshotCopiesNoEntry() throws IOException {
+    fillHistory(false);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+    WriteHistory copy = history.copyForSnapshot();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(1 << 20);
+
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    copy.writeTo(new DataOutputStream(bytes));
+    DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+    var _ = WriteHistory.readFrom(input);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(50 << 20);
   }
 
   /** Client 1 writes once, and then client 2 claims one key more than the capacity. */

@@ -1,5 +1,9 @@
 package dev.factd.simulation.scenario;
 
+import java.util.concurrent.CompletableFuture;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.FactStatus;
@@ -58,6 +62,32 @@ class SnapshotMemoryTest {
       context.runFor(1_000);
       assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_PARKED);
       assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
+  void rootReplicaFreesItsWriteHistoryAndARetryGetsItsResultLater(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      int nodeId = TestCluster.SHARD_LEADER;
+      WriteRequest write = context.createWrite(Change.newBuilder().setDeleteEvidence("fee").build());
+      long revision = context.waitFor(context.getApi(nodeId).write(write)).getRevision();
+      context.putEvidence("other", 1);
+      context.runFor(200);
+      context.network.dropMessages(
+          TestCluster.matchNode(nodeId, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
+      for (int count = 0; count < 150; count++) {
+        context.putEvidence("other", count);
+      }
+      context.runFor(500);
+      context.network.dropMessages(TestCluster.matchNode(nodeId, Network.PEER_CHANNEL));
+      waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 0);
+
+      CompletableFuture<WriteResponse> retry = context.getApi(nodeId).write(write);
+
+      waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 1);
+      assertThat(retry).isNotDone();
+      context.healNetwork();
+      assertThat(context.waitFor(retry).getRevision()).isEqualTo(revision);
     }
   }
 
