@@ -36,6 +36,7 @@ public final class ServerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       options.validate();
+      HeapTarget.checkMaxHeapSize();
       if (!DataDirectory.isInitialized(options.dataDirectory)) {
         options.validateFounding();
       }

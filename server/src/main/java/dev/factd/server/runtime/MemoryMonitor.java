@@ -139,7 +139,7 @@ final class MemoryMonitor {
         .build();
   }
 
-  private static long readOption(String name) {
+  static long readOption(String name) {
     return Long.parseLong(
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
             .getVMOption(name)
