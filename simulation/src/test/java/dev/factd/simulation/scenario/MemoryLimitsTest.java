@@ -101,6 +101,25 @@ class MemoryLimitsTest {
     }
   }
 
+  /** 1,000 facts have no worker. Like the others, each will need 300 bytes of postings. */
+  @Test
+  void factsWithoutACommitCountWithTheirFuturePostings() {
+    try (TestCluster context = new TestCluster(1)) {
+      Key[] inputs = createRateKeys("r", 30);
+      for (int index = 0; index < 1_000; index++) {
+        context.defineFact("quote/" + index, inputs);
+        context.defineFact("fee/" + index, new Program("missing", List.of(), 10, 0));
+      }
+      context.startWorker();
+      context.runFor(5_000);
+
+      setUsedPercent(context, 71);
+      assertThat(context.getStatus(1).getMemoryShortage()).contains("75%");
+      setUsedPercent(context, 67);
+      assertThat(context.getStatus(1).getMemoryShortage()).isEmpty();
+    }
+  }
+
   @SeededTest
   void commitsCountWithTheirSizeAfterARecovery(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
