@@ -64,9 +64,23 @@ final class MemoryForecast {
         sampleBytes * store.getTable().getSize() / Math.max(1, sample.size()));
   }
 
-  /** Returns the memory of a replica once all its facts have a commit. */
+  /** Returns the memory of the reverse index that a leader of the shard builds. */
+  static MemorySize estimateIndex(FactStore store) {
+    List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
+    ClosureBuilder builder = new ClosureBuilder();
+    // An entry of a segment is at least about as large as its posting.
+    long segmentBytes = store.getSegments().getTable().getMemorySize().getTotalBytes();
+    return sample.stream()
+        .filter(FactRecord::isCommitted)
+        .map(record -> DependencyIndex.estimatePostings(builder.expandClosure(record)))
+        .reduce(MemorySize.ZERO, MemorySize::plus)
+        .multipliedBy((double) store.getTable().getSize() / Math.max(1, sample.size()))
+        .plus(MemorySize.ofOffHeap(segmentBytes));
+  }
+
+  /** Returns the memory of a replica once all its facts have a commit, if it leads. */
   static MemorySize estimateReplica(FactStore store) {
-    return store.getMemorySize().plus(estimateFirstCommits(store));
+    return store.getMemorySize().plus(estimateFirstCommits(store)).plus(estimateIndex(store));
   }
 
   /**

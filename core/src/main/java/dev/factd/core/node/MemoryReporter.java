@@ -24,8 +24,8 @@ final class MemoryReporter {
   // The records of one table that one heartbeat interval may visit.
   private static final int COMPACTION_STEP_SIZE = 49_152;
   // The growth after a recovery may take one part in this many of a limit, above the levels that
-  // count expected bytes.
-  private static final int EPOCH_ALLOWANCE_DIVISOR = 20;
+  // count expected bytes. So may the indexes after a failover.
+  private static final int ALLOWANCE_DIVISOR = 20;
   // Only a later garbage collection frees the memory that a compaction has released.
   private static final int COMPACTION_REPORT_COUNT = 100;
 
@@ -71,6 +71,7 @@ final class MemoryReporter {
     ClusterLayout layout = member.getLayout();
     MemorySize expectedSize = MemorySize.ZERO;
     MemorySize epochSize = MemorySize.ZERO;
+    MemorySize failoverSize = MemorySize.ZERO;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardReplica replica = member.shards.getReplica(shard);
       FactStore store = member.getLocalStore(shard);
@@ -78,7 +79,9 @@ final class MemoryReporter {
       if (replica != null && store != null) {
         expectedSize = expectedSize.plus(MemoryForecast.estimateFirstCommits(store));
         epochSize = epochSize.plus(MemoryForecast.estimateEpochGrowth(store));
-        if (replica.getLeadership() != null && shard < member.getShardCount()) {
+        if (replica.getLeadership() == null) {
+          failoverSize = failoverSize.plus(MemoryForecast.estimateIndex(store));
+        } else if (shard < member.getShardCount()) {
           addShardSizes(report, shard, store);
         }
       } else if (replica != null
@@ -88,18 +91,19 @@ final class MemoryReporter {
       }
     }
     for (MemoryLimit limit : limits) {
-      long epochBytes =
-          MemoryLevel.selectBytes(epochSize, limit.getKind())
-              - limit.getLimitBytes() / EPOCH_ALLOWANCE_DIVISOR;
       report.addLimits(
           limit.toBuilder()
               .setIsCompacting(
                   compactingIntervalCount > 0 && limit.getKind() != MemoryLimit.Kind.KIND_HEAP)
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
-                      + Math.max(0, epochBytes)));
+                      + computeReservedBytes(epochSize, limit) + computeReservedBytes(failoverSize, limit)));
     }
     return report.build();
+  }
+
+  private static long computeReservedBytes(MemorySize size, MemoryLimit limit) {
+    return Math.max(0, MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);
   }
 
   private void addShardSizes(MemoryReport.Builder report, int shard, FactStore store) {

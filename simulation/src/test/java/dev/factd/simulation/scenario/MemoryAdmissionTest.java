@@ -166,6 +166,30 @@ class MemoryAdmissionTest {
     }
   }
 
+  /** Only a follower has a limit. The closures are segments, which reserve nothing for a recovery. */
+  @Test
+  void fullFollowerHasRoomForTheIndexOfALeader() {
+    try (TestCluster context = new TestCluster(10)) {
+      long followerLimitBytes = 4_000_000;
+      context.cluster.getNode(1).setMemoryModel(tableSize -> MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
+      context.startWorker();
+      Program program = createProgram(100);
+
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 5_000; index += 50) {
+                  context.waitFor(startDefines(context, index, 50, program));
+                  context.waitUntil(() -> getStaleCount(context) == 0);
+                  context.runFor(300);
+                }
+              })
+          .hasMessageContaining("short of memory");
+
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getMemoryBytes())
+          .isBetween(followerLimitBytes * 65 / 100, followerLimitBytes * 85 / 100);
+    }
+  }
+
   @Test
   void shortageOutlastsTheRestartOfItsNode() {
     try (TestCluster context = new TestCluster(7)) {
