@@ -99,7 +99,7 @@ final class Member implements ShardHost, RootListener {
             directory,
             router::sendMessage,
             this::getVotingTerm,
-memory.admission.getBudgets(),
+            memory.admission.getBudgets(),
             this);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);

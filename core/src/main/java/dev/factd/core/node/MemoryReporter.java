@@ -97,13 +97,16 @@ final class MemoryReporter {
                   compactingIntervalCount > 0 && limit.getKind() != MemoryLimit.Kind.KIND_HEAP)
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
-                      + computeReservedBytes(epochSize, limit) + computeReservedBytes(failoverSize, limit)));
+                      + computeReservedBytes(epochSize, limit)
+                      + computeReservedBytes(failoverSize, limit)));
     }
     return report.build();
   }
 
   private static long computeReservedBytes(MemorySize size, MemoryLimit limit) {
-    return Math.max(0, MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);
+    return Math.max(
+        0,
+        MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);
   }
 
   private void addShardSizes(MemoryReport.Builder report, int shard, FactStore store) {

@@ -1,11 +1,11 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -99,11 +99,12 @@ final class Sweeper {
   private long getIntervalNanos() {
     long intervalMillis = host.getSweepIntervalMillis();
     MemoryAdmission admission = host.getMemoryAdmission();
-    boolean isUrgent = admission.hasShortage() || term.evidence().getQueuedTombstoneCount() > admission.getBudgets().getMaxTombstoneCount();
+    boolean isUrgent =
+        admission.hasShortage()
+            || term.evidence().getQueuedTombstoneCount()
+                > admission.getBudgets().getMaxTombstoneCount();
     return TimeUnit.MILLISECONDS.toNanos(
-        isUrgent
-            ? Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS)
-            : intervalMillis);
+        isUrgent ? Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS) : intervalMillis);
   }
 
   /** Marks the stale facts from {@code cursor} on, including those without a task. */

@@ -190,7 +190,9 @@ final class TaskTable implements InputPublisher.Repairs {
 
   /** Returns the number of queued tasks that would take as much heap as these tasks. */
   int getWeightedCount() {
-    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size() + HeapBudgets.CAUSE_WEIGHT * causes.getUsedCauseCount();
+    return tasks.size()
+        + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size()
+        + HeapBudgets.CAUSE_WEIGHT * causes.getUsedCauseCount();
   }
 
   /** Like {@link #getWeightedCount()}, for one function's tasks without their causes. */

@@ -1,10 +1,10 @@
 package dev.factd.core.root;
 
-import dev.factd.core.memory.HeapBudgets;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * The last {@link #CAPACITY} entries of a history. Each has an identity, which is a hash, and a fixed
- * number of further fields. Runs on the node loop.
+ * The last {@link #CAPACITY} entries of a history. Each has an identity, which is a hash, and a
+ * fixed number of further fields. Runs on the node loop.
  */
 final class HistoryRing {
   static final int CAPACITY = 1 << 20;

@@ -1,13 +1,12 @@
 package dev.factd.core.root;
 
 import static dev.factd.core.root.HistoryRing.NO_SLOT;
+
 import dev.factd.protocol.WriteId;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * The sequence number of each client's last overlapping write to a key, so that an earlier write is
@@ -46,7 +45,10 @@ final class KeyClaims {
   void addClaim(long identity, long clientId, long sequence, long revision) {
     int evictedSlot = ring.getNextEvictedSlot();
     if (evictedSlot != NO_SLOT && ring.isNewest(evictedSlot)) {
-      recordEviction(ring.getField(evictedSlot, CLIENT_FIELD), ring.getField(evictedSlot, SEQUENCE_FIELD), ring.getField(evictedSlot, REVISION_FIELD));
+      recordEviction(
+          ring.getField(evictedSlot, CLIENT_FIELD),
+          ring.getField(evictedSlot, SEQUENCE_FIELD),
+          ring.getField(evictedSlot, REVISION_FIELD));
     }
     int slot = ring.addEntry(identity);
     ring.setField(slot, CLIENT_FIELD, clientId);

@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import dev.factd.core.memory.HeapBudgets;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
@@ -11,6 +10,7 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.ShardFounding;

@@ -89,7 +89,9 @@ final class RootSnapshot implements StateMachine.Snapshot {
     return read(stream, _ -> true);
   }
 
-  /** The result has no rows and no history unless {@code needsRows} accepts the snapshot's revision. */
+  /**
+   * The result has no rows and no history unless {@code needsRows} accepts the snapshot's revision.
+   */
   static Contents read(InputStream stream, LongPredicate needsRows) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     RootSnapshotHeader header =
@@ -98,7 +100,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
       throw new EOFException("the root snapshot is empty");
     }
     boolean keepsRows = needsRows.test(header.getRevision());
-    WriteHistory history = keepsRows ? WriteHistory.readFrom(input) : WriteHistory.skipEncoding(input);
+    WriteHistory history =
+        keepsRows ? WriteHistory.readFrom(input) : WriteHistory.skipEncoding(input);
     int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
     EvidenceRows rows = keepsRows ? new EvidenceRows(rowCounts) : new EvidenceRows(0, 0, 0);
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {

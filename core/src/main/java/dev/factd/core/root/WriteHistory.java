@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import static dev.factd.core.root.HistoryRing.NO_SLOT;
+
 import com.google.common.hash.Hashing;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Condition;
@@ -8,11 +9,9 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +115,9 @@ final class WriteHistory {
   WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
     int slot = ring.findSlot(identify(id));
     if (slot != NO_SLOT) {
-      ring.setField(slot, RESULT_FIELD,
+      ring.setField(
+          slot,
+          RESULT_FIELD,
           response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0));
     }
     return buildResponse(

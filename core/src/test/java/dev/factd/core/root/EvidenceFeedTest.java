@@ -1,23 +1,23 @@
 package dev.factd.core.root;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.factd.core.wire.MemoryReport;
-import dev.factd.core.wire.MemoryLimit;
-import dev.factd.core.memory.MemoryReports;
-import dev.factd.core.memory.MemoryAdmission;
-import com.google.protobuf.ByteString;
-import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.testing.GcFinalization;
+import com.google.protobuf.ByteString;
+import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.memory.MemoryAdmission;
+import dev.factd.core.memory.MemoryReports;
 import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.MemoryLimit;
+import dev.factd.core.wire.MemoryReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EvidenceFeedTest {
   private static final int ENTRY_COUNT = 20;
@@ -29,7 +29,8 @@ class EvidenceFeedTest {
         new EvidenceFeed(
             0,
             new RootState(new EvidenceTable()),
-            new StoppedLoop(), new HeapBudgets(),
+            new StoppedLoop(),
+            new HeapBudgets(),
             (revision, entry) -> {
               assertThat(entry).isEqualTo(createEntry(revision));
               appliedEntries.add(new WeakReference<>(entry));
@@ -62,9 +63,20 @@ class EvidenceFeedTest {
     reports.recordReport(0, report.build(), true);
     MemoryAdmission admission = new MemoryAdmission();
     admission.update(reports, 1);
-    EvidenceFeed feed = new EvidenceFeed(0, new RootState(new EvidenceTable()), new StoppedLoop(), admission.getBudgets(), (_, _) -> {});
+    EvidenceFeed feed =
+        new EvidenceFeed(
+            0,
+            new RootState(new EvidenceTable()),
+            new StoppedLoop(),
+            admission.getBudgets(),
+            (_, _) -> {});
     RootEntry.Builder entry = RootEntry.newBuilder();
-    entry.addWritesBuilder().getRequestBuilder().addChangesBuilder().getPutBuilder().setValue(ByteString.copyFrom(new byte[4096]));
+    entry
+        .addWritesBuilder()
+        .getRequestBuilder()
+        .addChangesBuilder()
+        .getPutBuilder()
+        .setValue(ByteString.copyFrom(new byte[4096]));
     ByteString payload = entry.build().toByteString();
 
     for (long revision = 1; revision <= 3072; revision++) {
@@ -83,7 +95,8 @@ class EvidenceFeedTest {
         new EvidenceFeed(
             3,
             new RootState(new EvidenceTable()),
-            new StoppedLoop(), new HeapBudgets(),
+            new StoppedLoop(),
+            new HeapBudgets(),
             (revision, _) -> appliedRevisions.add(revision));
     feed.setInitialVoters(List.of(0, 1, 2));
     feed.receiveEntry(

@@ -1,12 +1,12 @@
 package dev.factd.core.root;
 
-import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
@@ -75,7 +75,8 @@ class RootLeaderTest {
     RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(2).setStableRevision(7);
     entry.addWritesBuilder().setRequest(createNestedWrite(100));
     RootState state = new RootState(new EvidenceTable());
-    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), state::applyEntry);
+    EvidenceFeed feed =
+        new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), state::applyEntry);
 
     feed.receiveEntry(
         FeedEntry.newBuilder().setRevision(7).setPayload(entry.build().toByteString()).build());

@@ -1,12 +1,11 @@
 package dev.factd.core.root;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.factd.core.wire.FeedEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -30,6 +29,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RootStateTest {
   @Test
@@ -166,7 +166,8 @@ class RootStateTest {
       snapshot.writeTo(output);
     }
 
-    RootSnapshot.Contents contents = RootSnapshot.read(new ByteArrayInputStream(output.toByteArray()), _ -> false);
+    RootSnapshot.Contents contents =
+        RootSnapshot.read(new ByteArrayInputStream(output.toByteArray()), _ -> false);
 
     assertThat(contents.history().findResult(write.getId())).isNull();
     assertThat(contents.unstableEntries()).containsExactly(unstableEntry);

@@ -1,8 +1,8 @@
 package dev.factd.core.root;
 
-import dev.factd.core.memory.HeapBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.Sync;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,8 @@ class VoterRepliesTest {
   @Test
   void roundNeedsAMajorityThatHasReceivedTheEpoch() {
     RootState state = new RootState(new EvidenceTable());
-    EvidenceFeed feed = new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), (_, _) -> {});
+    EvidenceFeed feed =
+        new EvidenceFeed(0, state, new StoppedLoop(), new HeapBudgets(), (_, _) -> {});
     feed.setInitialVoters(List.of(0, 1, 2));
     VoterReplies replies = new VoterReplies(feed, state.table);
     state.startEpoch(EPOCH);

@@ -65,7 +65,8 @@ class HeapBudgetTest {
   @Test
   void changedKeysCountTowardTheLimitOfTasks() {
     try (TestCluster context = new TestCluster(1)) {
-      List<String> keys = IntStream.range(0, MAX_TASK_COUNT / 2).mapToObj(index -> "quote/" + index).toList();
+      List<String> keys =
+          IntStream.range(0, MAX_TASK_COUNT / 2).mapToObj(index -> "quote/" + index).toList();
       keys.forEach(key -> context.defineFact(key, Key.ofEvidence("rate/" + key)));
       commitAll(context, keys.size());
       setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);

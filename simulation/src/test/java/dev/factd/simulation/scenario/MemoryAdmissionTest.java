@@ -166,12 +166,19 @@ class MemoryAdmissionTest {
     }
   }
 
-  /** Only a follower has a limit. The closures are segments, which reserve nothing for a recovery. */
+  /**
+   * Only a follower has a limit. The closures are segments, which reserve nothing for a recovery.
+   */
   @Test
   void fullFollowerHasRoomForTheIndexOfALeader() {
     try (TestCluster context = new TestCluster(10)) {
       long followerLimitBytes = 4_000_000;
-      context.cluster.getNode(1).setMemoryModel(tableSize -> MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
+      context
+          .cluster
+          .getNode(1)
+          .setMemoryModel(
+              tableSize ->
+                  MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
       context.startWorker();
       Program program = createProgram(100);
 

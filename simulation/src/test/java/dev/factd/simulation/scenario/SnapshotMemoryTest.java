@@ -1,17 +1,17 @@
 package dev.factd.simulation.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import dev.factd.protocol.WriteResponse;
-import dev.factd.protocol.WriteRequest;
-import dev.factd.protocol.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Network;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** A replica that lags frees its old state before it loads a snapshot. */
@@ -69,7 +69,8 @@ class SnapshotMemoryTest {
   void rootReplicaFreesItsWriteHistoryAndARetryGetsItsResultLater(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       int nodeId = TestCluster.SHARD_LEADER;
-      WriteRequest write = context.createWrite(Change.newBuilder().setDeleteEvidence("fee").build());
+      WriteRequest write =
+          context.createWrite(Change.newBuilder().setDeleteEvidence("fee").build());
       long revision = context.waitFor(context.getApi(nodeId).write(write)).getRevision();
       context.putEvidence("other", 1);
       context.runFor(200);
