@@ -36,7 +36,6 @@ public final class ServerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       options.validate();
-      HeapTarget.checkMaxHeapSize();
       if (!DataDirectory.isInitialized(options.dataDirectory)) {
         options.validateFounding();
       }

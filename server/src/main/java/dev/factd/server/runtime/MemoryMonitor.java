@@ -139,7 +139,7 @@ final class MemoryMonitor {
         .build();
   }
 
-  static long readOption(String name) {
+  private static long readOption(String name) {
     return Long.parseLong(
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
             .getVMOption(name)
