@@ -2,6 +2,7 @@ package dev.factd.core.lookup;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.root.Pacing;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupRequest;
@@ -54,7 +55,8 @@ public final class ConsistentLookup {
 
   private static LookupRequest createRetry(LookupRequest request, long elapsedNanos) {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + 1;
-    long timeoutMillis = LookupCall.getTimeoutMillis(request) - elapsedMillis;
+    long timeoutMillis =
+        LookupCall.getTimeoutMillis(request, Pacing.MIN_READ_TIMEOUT_NANOS) - elapsedMillis;
     if (timeoutMillis <= 0) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_UNAVAILABLE,

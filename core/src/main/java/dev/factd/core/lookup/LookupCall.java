@@ -18,9 +18,6 @@ import java.util.function.Consumer;
 final class LookupCall {
   static final int MAX_RESPONSE_BYTES = 2 << 20;
 
-  /** How long a lookup may take beyond its wait. */
-  static final long MAX_TIMEOUT_MILLIS = 3_000;
-
   static final ErrorDetail DEADLINE_ERROR =
       ErrorDetail.newBuilder()
           .setCode(ErrorCode.ERROR_CODE_UNAVAILABLE)
@@ -46,6 +43,7 @@ final class LookupCall {
 
   LookupCall(
       LookupRequest request,
+      long readTimeoutNanos,
       Cancellation cancellation,
       Consumer<LookupResponse> sink,
       int nodeId,
@@ -62,11 +60,14 @@ final class LookupCall {
     firstId = request.getFirstId();
     arrivalNanos = loop.getNanoTime();
     waitEndNanos = arrivalNanos + TimeUnit.MILLISECONDS.toNanos(request.getWaitMs());
-    deadlineNanos = arrivalNanos + TimeUnit.MILLISECONDS.toNanos(getTimeoutMillis(request));
+    deadlineNanos =
+        arrivalNanos + TimeUnit.MILLISECONDS.toNanos(getTimeoutMillis(request, readTimeoutNanos));
   }
 
-  static long getTimeoutMillis(LookupRequest request) {
-    long maxMillis = Integer.toUnsignedLong(request.getWaitMs()) + MAX_TIMEOUT_MILLIS;
+  static long getTimeoutMillis(LookupRequest request, long readTimeoutNanos) {
+    long maxMillis =
+        Integer.toUnsignedLong(request.getWaitMs())
+            + TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos);
     return request.getTimeoutMs() == 0
         ? maxMillis
         : Math.min(maxMillis, Integer.toUnsignedLong(request.getTimeoutMs()));

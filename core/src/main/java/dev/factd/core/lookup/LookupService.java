@@ -37,10 +37,13 @@ public final class LookupService {
       EventLoop loop,
       Cancellation cancellation,
       Consumer<LookupResponse> sink) {
+    long readTimeoutNanos = host.barrier().getPacing().getReadTimeoutNanos();
     lookupsByLoop
         .computeIfAbsent(loop, this::createLocalLookups)
         .startCall(
-            request, new LookupCall(request, cancellation, sink, host.nodeId(), loop, counters));
+            request,
+            new LookupCall(
+                request, readTimeoutNanos, cancellation, sink, host.nodeId(), loop, counters));
   }
 
   private LocalLookups createLocalLookups(EventLoop loop) {

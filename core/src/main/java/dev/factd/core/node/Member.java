@@ -186,7 +186,7 @@ final class Member implements ShardHost, RootListener {
     root.tick();
     environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
-    calls.tick(getBarrier().isHealthy());
+    calls.tick(getBarrier().isHealthy(), getBarrier().getPacing().getReadTimeoutNanos());
     // An old disk replays old layouts, so replicas open only after a barrier. A layout that is
     // still older than the saved one is from another history, and must not delete replicas.
     if (!hasOpenedShards

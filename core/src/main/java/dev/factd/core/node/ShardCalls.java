@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Runs on the node loop; any thread may start a call.
  */
 final class ShardCalls {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long CHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(9);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -31,7 +31,7 @@ final class ShardCalls {
     final long id;
     final int shard;
     final ShardRequest.Builder request;
-    final long deadlineNanos;
+    final long startNanos;
     final CompletableFuture<ShardReply> future = new CompletableFuture<>();
     boolean wasSent;
     long resendNanos;
@@ -50,7 +50,7 @@ final class ShardCalls {
       this.id = id;
       this.shard = shard;
       this.request = request;
-      this.deadlineNanos = now + (isChange(request) ? 3 * TIMEOUT_NANOS : TIMEOUT_NANOS);
+      this.startNanos = now;
     }
 
     void fail(RequestException error) {
@@ -156,10 +156,11 @@ final class ShardCalls {
   }
 
   /** An unhealthy node fails its calls at once: another node is more likely to succeed. */
-  void tick(boolean isHealthy) {
+  void tick(boolean isHealthy, long readTimeoutNanos) {
     long now = loop.getNanoTime();
     for (Pending pending : List.copyOf(calls.values())) {
-      if (now - pending.deadlineNanos >= 0
+      long timeoutNanos = isChange(pending.request) ? CHANGE_TIMEOUT_NANOS : readTimeoutNanos;
+      if (now - pending.startNanos >= timeoutNanos
           || !isHealthy
           || (pending.requiredShardCount > 0
               && pending.requiredShardCount <= shardCount.getAsInt())) {

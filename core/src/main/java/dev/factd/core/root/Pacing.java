@@ -10,6 +10,14 @@ public final class Pacing {
   /** The longest time for which a barrier round or a root entry waits for the previous one. */
   static final long MAX_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /** The timeout of a read from a shard's leader on a fast network. */
+  public static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MAX_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  // A read takes one round trip to the leader, and up to two for the leader's barrier.
+  private static final int READ_TIMEOUT_ROUND_TRIP_COUNT = 5;
+
   // Shard leaders exchange messages with all nodes. This limits a node to about 7,000 writes a
   // second for each lane.
   private static final long FLUSH_NANOS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(150);
@@ -25,6 +33,8 @@ public final class Pacing {
 
   private volatile int nodeCount;
   private volatile long roundTripNanos;
+  private volatile long readTimeoutNanos = MIN_READ_TIMEOUT_NANOS;
+  private long lastSampleNanos;
 
   void setNodeCount(int nodeCount) {
 
@@ -36,6 +46,18 @@ public final class Pacing {
     long estimateNanos = roundTripNanos;
     long errorNanos = Math.min(sampleNanos - estimateNanos, estimateNanos + MIN_HEDGE_NANOS);
     roundTripNanos = estimateNanos + errorNanos / (errorNanos < 0 ? 8 : 16);
+    // That estimate needs minutes to reach a long round trip. A pause lengthens only one sample.
+    readTimeoutNanos =
+        Math.clamp(
+            READ_TIMEOUT_ROUND_TRIP_COUNT * Math.min(sampleNanos, lastSampleNanos),
+            MIN_READ_TIMEOUT_NANOS,
+            MAX_READ_TIMEOUT_NANOS);
+    lastSampleNanos = sampleNanos;
+  }
+
+  /** Returns how long a read from a shard's leader may take, beyond any wait for a repair. */
+  public long getReadTimeoutNanos() {
+    return readTimeoutNanos;
   }
 
   /** Returns the time after which a round is overdue. */

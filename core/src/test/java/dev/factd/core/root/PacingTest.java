@@ -26,6 +26,22 @@ class PacingTest {
   }
 
   @Test
+  void readTimeoutFollowsALongRoundTripButNotAPause() {
+    recordRoundTrips(1, MILLISECOND);
+    recordRoundTrips(1, 5_000 * MILLISECOND);
+    assertThat(pacing.getReadTimeoutNanos()).isEqualTo(3_000 * MILLISECOND);
+
+    recordRoundTrips(1, 5_000 * MILLISECOND);
+    assertThat(pacing.getReadTimeoutNanos()).isEqualTo(10_000 * MILLISECOND);
+
+    recordRoundTrips(2, 1_600 * MILLISECOND);
+    assertThat(pacing.getReadTimeoutNanos()).isEqualTo(8_000 * MILLISECOND);
+
+    recordRoundTrips(1, MILLISECOND);
+    assertThat(pacing.getReadTimeoutNanos()).isEqualTo(3_000 * MILLISECOND);
+  }
+
+  @Test
   void flushIntervalFollowsRoundTripUpToItsLimit() {
     recordRoundTrips(200, 6 * MILLISECOND);
     assertThat(pacing.getFlushIntervalNanos()).isBetween(3 * MILLISECOND, 4 * MILLISECOND);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.reflect.Reflection;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
@@ -43,6 +44,28 @@ class ForwardedLookupTest {
       assertThat(results)
           .extracting(LookupResult::getStatus)
           .containsExactly(FactStatus.FACT_STATUS_STALE);
+    }
+  }
+
+  @Test
+  void leaderAnswersOverLinksWithALongRoundTrip() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      setSendDelays(context, 800 * MILLISECOND);
+      context.runFor(20_000);
+
+      assertThat(context.lookupFact(1, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      ExplainRequest request = ExplainRequest.newBuilder().setKey("quote").build();
+      assertThat(context.waitFor(context.getApi(1).explain(request)).getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      setSendDelays(context, 0);
+    }
+  }
+
+  private static void setSendDelays(TestCluster context, long delayNanos) {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      context.network.setSendDelay(nodeId, delayNanos);
     }
   }
 
