@@ -46,11 +46,12 @@ def test_close_while_a_write_is_registered_flushes_the_publisher(node: FakeNode,
     assert {write.changes[0].put.value for write in node.writes} == {b"accepted"}
 
 
+def raise_interrupt() -> None:
+    raise KeyboardInterrupt
+
+
 @pytest.mark.parametrize("operation", ["publish", "put_all", "compare_and_set", "define"])
 def test_interrupt_at_any_call_of_a_change_leaves_no_lock_held(node: FakeNode, operation: str) -> None:
-    def raise_interrupt() -> None:
-        raise KeyboardInterrupt
-
     def interrupt_change(client: Client, event_index: int) -> bool:
         publisher = client.create_publisher()
         wait_until(lambda: vars(publisher._sender._condition)["_waiters"])
@@ -76,6 +77,21 @@ def test_interrupt_at_any_call_of_a_change_leaves_no_lock_held(node: FakeNode, o
             if not interrupt_change(client, event_index):
                 check_is_not_held(*client._cluster.client_locks)
                 return
+
+
+def test_interrupt_at_any_point_of_a_flush_reaches_the_caller(node: FakeNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("factd.publisher._EXPIRY_CHECK_INTERVAL_S", 0.001)
+    node.holds_writes = True
+    with Client(ClientOptions(node.address, timeout_s=1000)) as client:
+        publisher = client.create_publisher()
+        publisher.publish("key", b"")
+        try:
+            # An interrupt can leave state that shifts the events of the next flush, so each index repeats.
+            for event_index, _ in itertools.product(range(100), range(3)):
+                with pytest.raises(KeyboardInterrupt):
+                    run_with_handler(publisher.flush, raise_interrupt, event_index)
+        finally:
+            node.release_writes()
 
 
 def test_registered_write_is_sent_while_a_signal_handler_runs(node: FakeNode) -> None:
@@ -173,7 +189,7 @@ def test_interrupt_at_any_point_of_a_call_leaks_no_thread() -> None:
     for event_index in itertools.count():
         run_call()
         with suppress(KeyboardInterrupt):
-            if not run_with_handler(run_call, lambda: signal.default_int_handler(signal.SIGINT, None), event_index):
+            if not run_with_handler(run_call, raise_interrupt, event_index):
                 break
 
     wait_until(lambda: count_call_threads() == 1)

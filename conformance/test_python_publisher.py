@@ -1,7 +1,6 @@
 """A publisher stays within what its link and its cluster take, and closing it loses no value."""
 
 import math
-import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -152,19 +151,11 @@ def test_flush_reports_an_unknown_outcome_instead_of_an_earlier_refusal(stream: 
         stream.sender.flush()
 
 
-def test_every_concurrent_flush_reports_the_failure(stream: ManualStream, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_every_concurrent_flush_reports_the_failure(stream: ManualStream) -> None:
     stream.publish_value("rate", 0)
-    waiting_thread_ids = set()
-    wait = stream.sender._condition.wait
-
-    def record_wait(timeout_s: float | None) -> bool:
-        waiting_thread_ids.add(threading.get_ident())
-        return wait(timeout_s)
-
-    monkeypatch.setattr(stream.sender._condition, "wait", record_wait)
     with ThreadPoolExecutor() as executor:
         flushes = [executor.submit(stream.sender.flush) for _ in range(2)]
-        wait_until(lambda: len(waiting_thread_ids) == len(flushes))
+        wait_until(lambda: len(stream.sender._running_flushes) == len(flushes))
 
         stream.time_out_values()
 

@@ -4,7 +4,9 @@ import math
 import threading
 import time
 from collections import Counter, deque
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
 
 from factd._cluster import Cluster
 from factd._limits import check_key, check_value, split_into_batches
@@ -54,6 +56,8 @@ class _PendingValue:
 @dataclass(eq=False)
 class _Flush:
     failure: FactdError | None = None
+    # An exception from a signal handler can end Condition.wait without its lock.
+    wakeups: SimpleQueue[None] = field(default_factory=SimpleQueue)
 
 
 def _select_failure(first: FactdError | None, second: FactdError | None) -> FactdError | None:
@@ -172,24 +176,37 @@ class _Sender:
             # Another flush may take the failure while this one waits for the lock.
             self._running_flushes.add(flush)
             with self._lock:
-                self._wait_for_values()
-                for target in self._running_flushes.copy():
-                    target.failure = _select_failure(target.failure, self._first_failure)
-                self._first_failure = None
+                # An exception from a signal handler may have ended add_value before it woke the timer thread.
+                self._condition.notify_all()
+                values = deque(self._latest_values.values())
+            while not self._try_finish_flush(values):
+                with suppress(Empty):
+                    flush.wakeups.get(timeout=_EXPIRY_CHECK_INTERVAL_S)
         finally:
             self._running_flushes.discard(flush)
         if flush.failure:
             raise flush.failure
 
-    def _wait_for_values(self) -> None:
-        # An exception from a signal handler may have ended add_value before it woke the timer thread.
-        self._condition.notify_all()
-        for value in list(self._latest_values.values()):
-            while self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
-                # A key that is published continuously has a new deadline with each value.
-                if time.monotonic() > value.deadline and self._latest_values[value.locks] is not value:
-                    raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
-                self._condition.wait(_EXPIRY_CHECK_INTERVAL_S)
+    def _try_finish_flush(self, values: deque[_PendingValue]) -> bool:
+        """Remove the leading `values` that have an outcome. If none remains, give the failure to the flushes."""
+        with self._lock:
+            while values:
+                value = values[0]
+                if self._oldest_sequences.get(value.locks, math.inf) <= value.request.id.sequence:
+                    # A key that is published continuously has a new deadline with each value.
+                    if time.monotonic() > value.deadline and self._latest_values[value.locks] is not value:
+                        raise create_unknown_outcome(f"key {value.key!r} timed out: {self._last_refusal}")
+                    return False
+                values.popleft()
+            for flush in self._running_flushes.copy():
+                flush.failure = _select_failure(flush.failure, self._first_failure)
+            self._first_failure = None
+            return True
+
+    def _wake_flushes(self) -> None:
+        for flush in self._running_flushes.copy():
+            if flush.wakeups.empty():
+                flush.wakeups.put(None)
 
     def on_open(self, stream: Stream) -> None:
         with self._lock:
@@ -221,7 +238,7 @@ class _Sender:
                     self._unanswered_bytes -= value.byte_count
                     stream.receipts.record_response(value.end_offset)
                     self._handle_response(stream, value, response)
-            self._condition.notify_all()
+            self._wake_flushes()
 
     def on_permanent_error(self, error: PermanentError) -> None:
         with self._lock:
@@ -230,6 +247,7 @@ class _Sender:
             for value in list(self._latest_values.values()):
                 self._fail_value(value, error)
             self._condition.notify_all()
+            self._wake_flushes()
 
     def _handle_response(self, stream: Stream, value: _PendingValue, response: WriteResponse) -> None:
         if response.HasField("error"):
