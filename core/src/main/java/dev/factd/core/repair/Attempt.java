@@ -33,6 +33,9 @@ final class Attempt {
   /** The inputs were left out of {@link #closure} for lack of memory. */
   boolean areInputsOmitted;
 
+  /** The task limit has admitted a wait of the task with this attempt. TaskLimiter writes it. */
+  boolean hasWaited;
+
   /** The runs that failed or lost their lease. */
   int count;
 

@@ -52,7 +52,6 @@ final class InputWaits {
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
   private final EvidenceTable evidence;
-  // May hold tasks that have moved on.
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
   private final BlockedBatches blockedBatches;
   private final TaskLimiter limiter;
@@ -167,6 +166,8 @@ final class InputWaits {
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
       if (hasUndefinedInput(task)) {
         tasksWithUndefinedInput.add(task);
+      } else {
+        tasksWithUndefinedInput.remove(task);
       }
     } else if (wait.areAllDelivered()) {
       task.hasReceivedInputs = !task.isWaitPartial;
@@ -324,6 +325,7 @@ final class InputWaits {
   /** Call when a task stops WAITING. */
   void onWaitEnd(Task task) {
     blockedBatches.removeTask(task);
+    tasksWithUndefinedInput.remove(task);
   }
 
   static boolean isNeeded(Task task, RequestedInput input) {
@@ -342,7 +344,6 @@ final class InputWaits {
   }
 
   int countTasksWithUndefinedInput() {
-    tasksWithUndefinedInput.removeIf(task -> !hasUndefinedInput(task));
     return tasksWithUndefinedInput.size();
   }
 }

@@ -232,7 +232,8 @@ final class RunHistory {
 
   /** Whether a required input has not failed, so that its next run may read further keys. */
   private static boolean mayInheritKeys(Task task, RunReads reads) {
-    return !reads.requiredInputs().isEmpty()
+    boolean isParked = task.attempt != null && !task.attempt.requiredInputs.isEmpty();
+    return (isParked || !reads.requiredInputs().isEmpty())
         && (task.getFailure() == null
             || task.inputWait == null
             || task.inputWait.getInputs().stream()
@@ -284,12 +285,13 @@ final class RunHistory {
     }
     if (next.hasRunKeys() != logged.hasRunKeys()
         || !next.getRunKeys().equals(logged.getRunKeys())) {
-      next.clearSettledRevision().clearBlockerHash();
+      next.clearSettledRevision().clearBlockerHash().clearIsBlockerUndefined();
     }
     if (task.attempt != null
         && settledRevision > 0
         && settledRevision >= next.getSettledRevision()) {
       next.setSettledRevision(settledRevision).setBlockerHash(findBlockerHash(task, task.attempt));
+      next.setIsBlockerUndefined(next.getBlockerHash() != 0 && task.attempt.undefinedFactHash != 0);
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());

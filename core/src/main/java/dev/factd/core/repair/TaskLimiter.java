@@ -29,6 +29,7 @@ final class TaskLimiter {
   private static final int IDLE_LEVEL = 8;
   private static final int CHANGE_LEVEL = 14;
   private static final int PASS_LEVEL = 16;
+  private static final int PARKED_LEVEL = 17;
   private static final int LOOKUP_LEVEL = 18;
   private static final int SMALL_FUNCTION_LEVEL = 20;
   private static final int MAX_EVICTION_CANDIDATE_COUNT = 16;
@@ -139,21 +140,35 @@ final class TaskLimiter {
    */
   int admitWait(Task task) {
     int requestCount = countFreeRequests();
-    if (requestCount > 0) {
-      return Math.max(MIN_REQUEST_COUNT, requestCount);
-    }
-    String function = task.function.getName();
-    if (task.attempt == null
-        && tasks.getActiveCount() > 2 * getReserveSize()
-        && !hasReserve(function)
-        && isEvictable(task)
-        && !tryMakeRoom(false)) {
-      skippedFunctions.add(function);
-      finder.setHasSkippedFacts(true);
-      tasks.evictTask(task);
+    Attempt attempt = task.attempt;
+    // A parked run has raised the task's weight without room. Further runs do not raise it again.
+    boolean lacksRoom =
+        attempt == null
+            ? requestCount == 0
+            : !attempt.hasWaited && attempt.failure == null && !isBelow(PARKED_LEVEL);
+    if (lacksRoom && tryEndTask(task)) {
       return 0;
     }
-    return isBelow(SMALL_FUNCTION_LEVEL) ? MIN_REQUEST_COUNT : 1;
+    if (attempt != null) {
+      attempt.hasWaited = true;
+    }
+    return isBelow(SMALL_FUNCTION_LEVEL) ? Math.max(MIN_REQUEST_COUNT, requestCount) : 1;
+  }
+
+  /** Leaves the fact to a pass, unless that pass would give it a task again at once. */
+  private boolean tryEndTask(Task task) {
+    String function = task.function.getName();
+    int weight = task.attempt == null ? 1 : HeapBudgets.ATTEMPTED_TASK_WEIGHT;
+    if (tasks.getActiveCount() <= 2 * getReserveSize()
+        || hasReserve(function, weight + HeapBudgets.CAUSE_WEIGHT)
+        || !isEvictable(task)
+        || tryMakeRoom(false)) {
+      return false;
+    }
+    skippedFunctions.add(function);
+    finder.setHasSkippedFacts(true);
+    tasks.evictTask(task);
+    return true;
   }
 
   /** Returns the number of further input requests that fit, each with a task for its input. */
@@ -186,7 +201,13 @@ final class TaskLimiter {
   }
 
   private boolean hasReserve(String function) {
-    return isBelow(SMALL_FUNCTION_LEVEL) && tasks.getWeightedCount(function) < getReserveSize();
+    return hasReserve(function, 0);
+  }
+
+  /** Whether the function would have room after the end of its tasks of {@code releasedWeight}. */
+  private boolean hasReserve(String function, int releasedWeight) {
+    return countFreeTasks(SMALL_FUNCTION_LEVEL) + releasedWeight > 0
+        && tasks.getWeightedCount(function) - releasedWeight < getReserveSize();
   }
 
   private long getReserveSize() {

@@ -107,6 +107,22 @@ class MemoryLeakTest {
     }
   }
 
+  /** The count is the size of the leader's set of such tasks. */
+  @Test
+  void leaderKeepsNoEndedTaskOfAReaderOfAnUndefinedFact() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact("quote", Key.ofFact("undefined"));
+      context.startWorker();
+
+      for (int count = 0; count < 5; count++) {
+        context.redefineFact("quote");
+        context.runFor(500);
+      }
+
+      assertThat(HeapBudgetTest.getLeaderStatus(context).getUndefinedInputCount()).isEqualTo(1);
+    }
+  }
+
   /** Commits one fact, and returns the size of a follower's tables. */
   private static long commitAndMeasure(TestCluster context, int leaderId) {
     ManualWorker worker = new ManualWorker(context, leaderId);
