@@ -46,8 +46,8 @@ final class BlockedBatches {
     /** Whether the task limit has left inputs out of the wait. */
     boolean isPartial;
 
-    /** Whether an input was deleted at {@link #checkedRevision}. Only for a partial wait. */
-    boolean hasDeletedInput;
+    /** An input that was deleted at {@link #checkedRevision}, or 0. Only for a partial wait. */
+    long deletedInputHash;
 
     long checkedRevision;
   }
@@ -105,7 +105,8 @@ final class BlockedBatches {
   /** Whether the task is watched, and its batch has that input. */
   boolean hasInput(Task task, long inputHash) {
     Watch watch = watches.get(task);
-    return watch != null && watch.inputHashes.contains(inputHash);
+    return watch != null
+        && (watch.inputHashes.contains(inputHash) || watch.deletedInputHash == inputHash);
   }
 
   /** Adds the task's watched keys, if it has any, to an index that has been cleared. */
@@ -151,7 +152,7 @@ final class BlockedBatches {
         budget -= REFRESH_COST;
         needsPass = true;
         requestDeletedInput(task, watch, wait);
-        if (watch.hasDeletedInput) {
+        if (watch.deletedInputHash != 0) {
           onRefresh.accept(task);
         }
       } else if (wait.hasUpdateAfter(watch.refreshedUpdateCount)) {
@@ -168,12 +169,12 @@ final class BlockedBatches {
       return;
     }
     watch.checkedRevision = revision;
-    watch.hasDeletedInput = false;
+    watch.deletedInputHash = 0;
     budget -= task.batchHints.size();
     for (InputRef hint : task.batchHints) {
       RootRecord row = hint.isFact() ? term.evidence().getRecord(hint.getHash()) : null;
       if (row != null && row.isDeleted()) {
-        watch.hasDeletedInput = true;
+        watch.deletedInputHash = hint.getHash();
         if (wait.getInputs().stream()
             .noneMatch(input -> InputRef.KEY_EQUALITY.equals(input.getRef(), hint))) {
           wait.addInput(hint, task.readLevel, false);

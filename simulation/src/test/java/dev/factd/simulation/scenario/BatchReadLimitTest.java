@@ -11,6 +11,7 @@ import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.Notice;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -98,6 +99,37 @@ class BatchReadLimitTest {
 
       setHeapBytes(context, LARGE_HEAP_BYTES);
       assertThat(listPossibleDependents(context, "other")).isEmpty();
+    }
+  }
+
+  /** The fee is not required, and the total's wait is partial from its start. */
+  @Test
+  void deleteOfAnInputThatWasValidDuringTheRunWithdrawsTheTotal() {
+    try (TestCluster context = new TestCluster(1)) {
+      ManualWorker worker = startBatchWorker(context);
+      context.startWorker();
+      context.defineFact("fee");
+      defineBatchReader(context, "total", List.of());
+      worker.commitJob(worker.takeJob());
+      List<Program.Step> steps = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        context.defineFact("quote/" + index, new Program("missing", List.of(), 10, 0));
+        steps.add(new Program.Read(Key.ofFact("quote/" + index)));
+      }
+      steps.add(new Program.Read(Key.ofFact("fee")));
+      fillTaskLimit(context, "fee");
+      Program program = new Program(TOTAL_FUNCTION, steps, 10, 0);
+      context.writeChange(
+          Change.newBuilder()
+              .setRedefineFact(context.catalog.createDefinition("total", program, List.of()))
+              .build());
+      // A waiting lookup keeps the task from being evicted.
+      var _ = context.startLookup(0, "total", 3_000);
+      assertThat(context.collectNotices("total")).noneMatch(Notice::getIsWithdrawn);
+
+      context.deleteFact("fee");
+
+      assertThat(context.collectNotices("total").getLast().getIsWithdrawn()).isTrue();
     }
   }
 
