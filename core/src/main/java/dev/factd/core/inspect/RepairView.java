@@ -53,6 +53,12 @@ public interface RepairView {
 
   boolean hasRepairs();
 
+  /**
+   * Whether this node has a replica of a fact of any shard, without a commit at {@code revision} or
+   * later.
+   */
+  boolean hasNoCommitSince(long factHash, long revision);
+
   /** Returns a copy of the hashes of all facts that have a repair, in any order. */
   LongArrayList copyRepairHashes();
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 final class WrittenKeys {
   private final EvidenceTable evidence;
+  private final RepairView repairs;
   private final long revision;
   private final boolean areUnknown;
   private final LongSet hashes;
@@ -28,6 +29,7 @@ final class WrittenKeys {
   WrittenKeys(
       ProgressQuery query, EvidenceTable evidence, SegmentStore segments, RepairView repairs) {
     this.evidence = evidence;
+    this.repairs = repairs;
     revision = query.getRevision();
     areUnknown = query.getAreKeysUnknown();
     hashes = new LongOpenHashSet(query.getKeyHashesList());
@@ -71,7 +73,7 @@ final class WrittenKeys {
   /**
    * Whether an evicted task had failed or was blocked after the write, and no key of its run has
    * changed since. If those keys may be incomplete, it must have done so at {@code startRevision}
-   * or later.
+   * or later. A worker ends a block without a revision, so the input must have no newer commit.
    */
   boolean isStillSettled(FactAnnotations annotations, long startRevision) {
     long settledRevision = annotations.getSettledRevision();
@@ -85,15 +87,18 @@ final class WrittenKeys {
         && (!annotations.hasRunKeys() || annotations.getEvictingLeaderId() == 0)) {
       return false;
     }
+    // Most runs have keys without a row, such as the fact's own, so a sweep makes them unknown.
+    boolean mayLackTombstones =
+        settledRevision < startRevision && evidence.hasDroppedTombstonesAfter(settledRevision);
     for (long hash : annotations.getRunKeys().getHashesList()) {
       long version = evidence.getVersion(hash);
-      if (version == 0
-          ? evidence.hasDroppedTombstonesAfter(settledRevision)
-          : version > settledRevision) {
+      if (version == 0 ? mayLackTombstones : version > settledRevision) {
         return false;
       }
     }
-    return true;
+    return annotations.getBlockerHash() == 0
+        || annotations.getIsBlockerUndefined()
+        || repairs.hasNoCommitSince(annotations.getBlockerHash(), settledRevision);
   }
 
   /** Without the write's keys, every key that has been written since counts. */

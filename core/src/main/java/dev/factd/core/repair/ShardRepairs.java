@@ -24,6 +24,8 @@ import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -420,6 +422,19 @@ public final class ShardRepairs {
     return task.state == Task.State.LEASED
         ? runs.getReads(leases.getLease(task))
         : runs.getReads(task.hash);
+  }
+
+  /** See {@link RepairView#hasNoCommitSince}. A hash does not determine the shard. */
+  public boolean hasNoCommitSince(long factHash, long revision) {
+    return IntStream.range(0, host.getShardCount())
+            .mapToObj(host::getLocalStore)
+            .filter(Objects::nonNull)
+            .map(store -> store.getCopy(factHash))
+            .filter(Objects::nonNull)
+            .mapToLong(FactRecord::getValidatedRevision)
+            .max()
+            .orElse(Long.MAX_VALUE)
+        < revision;
   }
 
   /** See {@link RepairView#copyRunHashes}. */

@@ -76,6 +76,11 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public boolean hasNoCommitSince(long factHash, long revision) {
+    return leader.repairs.hasNoCommitSince(factHash, revision);
+  }
+
+  @Override
   public LongArrayList copyRepairHashes() {
     return leader.repairs.copyRepairHashes();
   }

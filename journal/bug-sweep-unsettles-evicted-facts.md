@@ -1,0 +1,13 @@
+# Unrelated deletes kept a wait for evicted FAILED facts from ending
+
+**Found by** an independent tester (a model), on a real node.
+
+**Symptom.** A put failed more facts than the task limit holds, while a client deleted an unrelated record every 2 s. After each sweep, the wait counted 25,000 of them as STALE again, and it never ended.
+
+**Cause.** A key of the failed run that has no row may have had a tombstone, if any was dropped since. Nearly every run has such keys: the fact's own, and its function.
+
+**Fix.** A sweep makes the keys unknown, not changed. As for other unknown keys, a failure counts if it is from the wait's first revision or later.
+
+**Cost.** A wait that begins later still lasts until the next retry. If a key of the run is deleted during a wait, and swept before the fact has run again, that wait counts the fact as FAILED, which it was during the wait.
+
+**Test.** `EvictedFactWaitTest.sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed`.

@@ -1,0 +1,155 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.scenario.HeapBudgetTest.setHeapBytes;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
+import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.core.memory.HeapBudgets;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.RepairProgress;
+import dev.factd.simulation.client.Worker;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A wait judges an evicted fact by the status that the eviction has logged. */
+class EvictedFactWaitTest {
+  private static final int MAX_TASK_COUNT = 64;
+  private static final long HEAP_BYTES = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
+  private static final long INVALID_VALUE = 13;
+  private static final String COST_FUNCTION = "cost";
+
+  @SeededTest
+  void sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed(long seed) {
+    try (TestCluster context =
+        new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
+      List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
+      List<String> keys = defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
+      context.defineFact("cost", new Program(COST_FUNCTION, steps, 10, 0));
+      commitAndStopCostWorker(context, "cost");
+      setHeapBytes(context, HEAP_BYTES);
+      long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+      assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(keys.size());
+
+      context.putEvidence("other", 1);
+      context.writeChange(Change.newBuilder().setDeleteEvidence("other").build());
+
+      assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(keys.size());
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getTombstoneCount()).isZero();
+    }
+  }
+
+  @SeededTest
+  void waitCoversEvictedReadersOnceTheirInputHasCommitted(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      assertThat(listUnrepairedReadersAfterAWait(context)).isEmpty();
+    }
+  }
+
+  @Test
+  void waitCoversEvictedReadersOfAnInputWithoutALocalReplica() {
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
+      assertThat(listUnrepairedReadersAfterAWait(context)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a local replica shows that the input of an evicted fact has not committed",
+      withExceptions = OpenBugException.class)
+  void evictedReadersOfAnInputWithoutALocalReplicaLetAnUnrelatedWaitEnd() {
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
+      evictReadersOfBlockedCost(context);
+
+      RepairProgress progress =
+          waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 35_000);
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a retry shows that an evicted fact is still blocked",
+      withExceptions = OpenBugException.class)
+  void evictedReadersOfABlockedInputDoNotDelayAnUnrelatedWait() {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      evictReadersOfBlockedCost(context);
+
+      RepairProgress progress =
+          waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000);
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  /** The cost's worker returns during the wait, after the readers' first retry. */
+  private static List<String> listUnrepairedReadersAfterAWait(TestCluster context) {
+    List<String> keys = evictReadersOfBlockedCost(context);
+    long revision = context.putEvidence("fee0", 2).getRevision();
+    assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
+    // Free room, or a new stream of the readers' worker, would start their retry at once.
+    for (int index = 0; index < MAX_TASK_COUNT; index++) {
+      context.defineFact(
+          context.findKey("score/" + index + "/", 0), new Program("missing", List.of(), 10, 0));
+    }
+    new Worker(
+        context.cluster,
+        context.catalog,
+        new Worker.Settings(
+            "costs",
+            Map.of(COST_FUNCTION, 1),
+            TestCluster.LEASE_MILLIS,
+            300_000,
+            1,
+            false,
+            true,
+            false));
+    assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isTrue();
+    context.runFor(100);
+    return keys.stream()
+        .filter(key -> context.cluster.getHistory().getNotices(key).isEmpty())
+        .toList();
+  }
+
+  /** The cost has too many keys to pass on. */
+  private static List<String> evictReadersOfBlockedCost(TestCluster context) {
+    List<Program.Step> steps = new ArrayList<>();
+    IntStream.range(0, 300)
+        .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
+    String cost = context.findKey("cost", 1);
+    context.defineFact(cost, new Program(COST_FUNCTION, steps, 1_000, 0));
+    commitAndStopCostWorker(context, cost);
+    context.putEvidence("fee0", 1);
+    List<String> keys = defineQuotes(context, TestCluster.createProgram(10, 1, Key.ofFact(cost)));
+    context.runFor(1_000);
+    setHeapBytes(context, HEAP_BYTES);
+    return keys;
+  }
+
+  private static void commitAndStopCostWorker(TestCluster context, String key) {
+    context.functionVersions.put(COST_FUNCTION, 1);
+    context.startWorker();
+    context.waitUntilValid(key);
+    context.functionVersions.remove(COST_FUNCTION);
+    context.runFor(1_000);
+  }
+
+  private static List<String> defineQuotes(TestCluster context, Program program) {
+    List<String> keys =
+        IntStream.range(0, MAX_TASK_COUNT)
+            .mapToObj(index -> context.findKey("quote/" + index + "/", 0))
+            .toList();
+    keys.forEach(key -> context.defineFact(key, program));
+    return keys;
+  }
+}
