@@ -13,5 +13,7 @@ An unedited export is exempt from both checks.
 **Rejected.** Skipping rulers without an option, which would lose a record such as `===,===`. Refusing every key with a semicolon, as in `cpu;host=2`.
 
 **Cost.** A correct file whose keys with a semicolon all look like `b;2,5` needs the option. `b;Oak, brown` is still the key `b;Oak`, since nothing distinguishes it from one.
+Such a row also disables the check for the others, as an independent tester (a model) showed. Otherwise correct files with keys such as `b;2` and `c;red` would be refused.
+That tester also found units, exponents, U+2212 and Markdown's `:-:`, which the patterns now cover.
 
 **Tests.** `AmbiguousFileTest.rulerIsNoRecord` and `refusesARowWithASemicolonAsItsDelimiter`.

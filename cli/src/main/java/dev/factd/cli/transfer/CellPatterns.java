@@ -19,7 +19,7 @@ final class CellPatterns {
 
   /** Matches "-----", "==" and Markdown's ":---". */
   private static final Pattern RULER =
-      Pattern.compile(":?([-=_*~\\u2013\\u2014\\u2500\\u2550])\\1++:?");
+      Pattern.compile(":?([-=_*~\\u2013\\u2014\\u2500\\u2550])\\1++:?|:-:?|-:");
 
   /** The forms of a failed formula's result, whose words depend on the spreadsheet's language. */
   private static final Pattern FORMULA_ERROR =

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MixedDelimiterDetector {
   private static final Pattern KEY_AND_NUMBER_START =
-      Pattern.compile("([^;]+);(.*;)?[\\h\\p{Sc}]*[-+]?\\d[\\d.\\h]*");
+      Pattern.compile("([^;]+);(.*;)?[\\h\\p{Sc}]*[-+\\u2212]?\\d[\\d.\\h]*");
   private static final Pattern NUMBER_END =
-      Pattern.compile("(\\d+|\\d{3}\\.\\d+)\\h*[%\\p{Sc}]?(;.*)?");
+      Pattern.compile("(\\d+|\\d{3}\\.\\d+)(E[-+]\\d+)?(\\h*[%\\p{Sc}]|\\h\\p{L}{1,3})?(;.*)?");
 
   /** {@code intendedKey} is the key if the semicolon is the delimiter. */
   private record AmbiguousRow(long lineNumber, String text, String intendedKey) {}

@@ -177,7 +177,7 @@ class AmbiguousFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"---,---", "--,-----,", "=====,=====", ":---,---:", "___, ___"})
+  @ValueSource(strings = {"---,---", "--,-----,", "=====,=====", ":---,---:", ":-,:-:", "___, ___"})
   void rulerIsNoRecord(String ruler) throws IOException {
     String text = "key,value\n" + ruler + "\na,1\n";
     assertRefused(text, "line 2", "ruler", "--total-rows");
@@ -196,7 +196,15 @@ class AmbiguousFileTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"b;2,5", "b; -1.299,00 \u20ac", "b;1,299.00", "b;2,5;new", "b;2,5\nc;3,75\nd,4"})
+      strings = {
+        "b;2,5",
+        "b; -1.299,00 \u20ac",
+        "b;1,299.00",
+        "b;2,5;new",
+        "b;3,50 EUR",
+        "b;\u22123,5E-03",
+        "b;2,5\nc;3,75\nd,4"
+      })
   void refusesARowWithASemicolonAsItsDelimiter(String rows) throws IOException {
     String text = "key,value\na,1\n" + rows + "\n";
     assertRefused(text, "line 3", "semicolon", "--allow-uneven-rows");
@@ -219,6 +227,16 @@ class AmbiguousFileTest {
       })
   void storesKeysWithASemicolonThatIsNoDelimiter(String text) throws IOException {
     assertThat(readEvidence(text)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The file has the form of one whose keys contain semicolons",
+      withExceptions = OpenBugException.class)
+  void refusesSemicolonRowsBesideOneWhoseTextHasAComma() {
+    Throwable error = catchThrowable(() -> readRecords("key,value\nb;2,5\nc;Oak, brown\n"));
+
+    assertBugIsFixed(() -> assertThat(error).isInstanceOf(CommandException.class));
   }
 
   @Test
