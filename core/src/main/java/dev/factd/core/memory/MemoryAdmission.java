@@ -29,7 +29,7 @@ public final class MemoryAdmission {
    */
   public record Refusal(String reason, boolean isTemporary) {}
 
-  /** {@code safeByteCount} is what every node has even if its unconfirmed bytes are live. */
+  /** {@code safeByteCount} is the lowest {@link MemoryLevel#getSafeHeadroomBytes} of any node. */
   private record Headroom(long byteCount, long safeByteCount, int nodeId, MemoryLimit limit) {
     Headroom selectSmaller(Headroom other) {
       Headroom smaller = byteCount <= other.byteCount ? this : other;
@@ -64,7 +64,7 @@ public final class MemoryAdmission {
                 .computeIfAbsent(level, _ -> new EnumMap<>(MemoryLimit.Kind.class))
                 .merge(
                     limit.getKind(),
-                    new Headroom(byteCount, byteCount - limit.getUnconfirmedBytes(), nodeId, limit),
+                    new Headroom(byteCount, level.getSafeHeadroomBytes(limit), nodeId, limit),
                     Headroom::selectSmaller);
           }
         });

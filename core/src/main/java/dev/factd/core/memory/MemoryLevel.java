@@ -24,6 +24,9 @@ public enum MemoryLevel {
   // A step may end this far above its level. A node therefore reaches the level, and reports it.
   private static final int OVERSHOOT_PERCENT = 1;
 
+  // This part of the heap in each 0.6 s adds 0.2% before unconfirmed bytes are confirmed.
+  private static final int MIN_GROWTH_DIVISOR = 16_384;
+
   private final int offHeapPercent;
   // The heap also needs room for garbage, and for the values that are on their way.
   private final int heapPercent;
@@ -44,7 +47,11 @@ public enum MemoryLevel {
 
   /** Whether a step is delayed, not refused for good. A refused result would add a withdrawal. */
   boolean awaitsCompaction(MemoryLimit limit) {
-    return limit.getIsCompacting() && (this == GROWTH || this == VARIATION);
+    return limit.getIsCompacting() && isGrowth();
+  }
+
+  private boolean isGrowth() {
+    return this == GROWTH || this == VARIATION;
   }
 
   /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
@@ -55,6 +62,16 @@ public enum MemoryLevel {
     return usedBytes >= limit.getLimitBytes() * percent / 100
         ? 0
         : limit.getLimitBytes() * (percent + OVERSHOOT_PERCENT) / 100 - usedBytes;
+  }
+
+  /**
+   * Returns the headroom if the unconfirmed bytes are live. Results keep a small part, because the
+   * garbage of their retries would otherwise delay them for ever.
+   */
+  long getSafeHeadroomBytes(MemoryLimit limit) {
+    long headroomBytes = getHeadroomBytes(limit);
+    long minBytes = isGrowth() ? limit.getLimitBytes() / MIN_GROWTH_DIVISOR : 0;
+    return Math.max(headroomBytes - limit.getUnconfirmedBytes(), Math.min(headroomBytes, minBytes));
   }
 
   /** Returns a phrase such as "over 75% of its maximum heap (512 MiB)". */

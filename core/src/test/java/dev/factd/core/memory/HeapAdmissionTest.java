@@ -42,6 +42,20 @@ class HeapAdmissionTest {
     assertThat(admission.hasShortage()).isFalse();
   }
 
+  @Test
+  void resultsGrowSlowlyWhileGarbageFillsTheHeap() {
+    reportHeap(770, 200, 1_000, 9);
+    MemorySize size = MemorySize.ofRecordChange(20_000, 20_064);
+
+    for (int count = 0; count < 1_000; count++) {
+      assertThat(admission.tryReserve(size, MemoryLevel.VARIATION)).isNull();
+    }
+
+    assertThat(admission.tryReserve(size, MemoryLevel.VARIATION))
+        .extracting(MemoryAdmission.Refusal::isTemporary)
+        .isEqualTo(true);
+  }
+
   private void reportHeap(long usedMib, long limitMib, int replicaCount) {
     reportHeap(usedMib, 0, limitMib, replicaCount);
   }
