@@ -19,6 +19,7 @@ public final class HeapBudgets {
 
   // An entry of the queue of tombstones has 16 bytes, and the queue doubles as it grows.
   private static final int HEAP_BYTES_PER_TOMBSTONE = 1024;
+  private static final int HISTORY_DIVISOR = 6;
   private static final int FEED_DIVISOR = 32;
   // Above the size of the largest write.
   private static final long MIN_FEED_BYTES = 9 << 20;
@@ -41,10 +42,20 @@ public final class HeapBudgets {
   private final AtomicLong resultBytes = new AtomicLong();
   private volatile long heapBytes = Long.MAX_VALUE;
   private volatile int replicaCount = 1;
+  private volatile long historyBytes;
 
   void update(long smallestHeapBytes, int localReplicaCount) {
     heapBytes = smallestHeapBytes;
     replicaCount = Math.max(1, localReplicaCount);
+  }
+
+  public void setHistoryBytes(long byteCount) {
+    historyBytes = byteCount;
+  }
+
+  /** Halves a limit of stale facts while the write history takes over a sixth of the heap. */
+  public long scaleTaskLimit(long taskLimit) {
+    return historyBytes > heapBytes / HISTORY_DIVISOR ? Math.ceilDiv(taskLimit, 2) : taskLimit;
   }
 
   /** Returns the bytes that a node's unfinished requests may have. */
@@ -89,7 +100,7 @@ public final class HeapBudgets {
 
   /** Returns the number of tasks that the node's leaders may have together. */
   public long getMaxTaskCount() {
-    return heapBytes / HEAP_BYTES_PER_TASK;
+    return scaleTaskLimit(heapBytes / HEAP_BYTES_PER_TASK);
   }
 
   /** Returns an equal share of {@link #getMaxTaskCount} among the node's replicas. */

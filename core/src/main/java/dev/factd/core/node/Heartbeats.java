@@ -50,7 +50,11 @@ final class Heartbeats {
     addLeadership(heartbeat, member.root.getLeadership(), false);
     boolean isBacklogFull =
         member.shards.getReplicas().stream().mapToLong(ShardReplica::getStaleCount).sum()
-            >= member.getConfig().maxStaleFactCount();
+            >= member
+                .memory
+                .admission
+                .getBudgets()
+                .scaleTaskLimit(member.getConfig().maxStaleFactCount());
     for (ShardReplica replica : member.shards.getReplicas()) {
       addLeadership(heartbeat, replica.getLeadership(), isBacklogFull);
     }

@@ -34,6 +34,12 @@ final class HistoryRing {
     return (int) Math.min(addedCount, CAPACITY);
   }
 
+  /** Omits the last chunk unless it is full. */
+  long estimateHeapBytes() {
+    return (long) (getSize() - getSize() % CHUNK_SIZE)
+        * (fieldCount * Long.BYTES + 2 * Integer.BYTES);
+  }
+
   /** Returns the slot of the newest entry with this {@code identity}, or {@link #NO_SLOT}. */
   int findSlot(long identity) {
     int slot = firstSlots[getBucket(identity)];

@@ -65,6 +65,10 @@ final class KeyClaims {
     }
   }
 
+  long estimateHeapBytes() {
+    return ring.estimateHeapBytes();
+  }
+
   boolean isEmpty() {
     return ring.getSize() == 0;
   }

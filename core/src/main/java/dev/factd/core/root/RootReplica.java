@@ -48,6 +48,7 @@ public final class RootReplica implements StateMachine {
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
+  private final HeapBudgets budgets;
   private final RootListener listener;
   private final RootState state = new RootState(new EvidenceTable());
   private final EvidenceFeed feed;
@@ -86,6 +87,7 @@ public final class RootReplica implements StateMachine {
     this.foundingUid = incarnation >>> 11 | 1;
     this.directory = directory;
     this.sender = sender;
+    this.budgets = budgets;
     this.listener = listener;
     this.feed = new EvidenceFeed(nodeId, state, loop, budgets, this::applyStable);
     this.exchange = new SyncExchange(nodeId, incarnation, loop, this, feed, sender, votingTerms);
@@ -283,6 +285,7 @@ public final class RootReplica implements StateMachine {
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
+    budgets.setHistoryBytes(state.history.estimateHeapBytes());
     if (leader != null) {
       leaderTicker.tick(leader, getLayout());
     }

@@ -208,6 +208,10 @@ final class WriteHistory {
     return Hashing.murmur3_128().newHasher().putLong(first).putLong(second).hash().asLong();
   }
 
+  long estimateHeapBytes() {
+    return ring.estimateHeapBytes() + claims.estimateHeapBytes();
+  }
+
   /** Returns a copy that supports only {@link #writeTo}. */
   WriteHistory copyForSnapshot() {
     WriteHistory copy = new WriteHistory();

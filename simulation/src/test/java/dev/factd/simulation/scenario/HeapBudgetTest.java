@@ -17,6 +17,7 @@ import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
@@ -78,6 +79,26 @@ class HeapBudgetTest {
       context.runFor(3_000);
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
       assertThat(getLeaderStatus(context).getIsScanning()).isFalse();
+    }
+  }
+
+  /** The history has 40 bytes for each key of a write that overlaps an earlier one. */
+  @Test
+  void largeWriteHistoryHalvesTheLimitOfTasks() {
+    try (TestCluster context = new TestCluster(1)) {
+      commitAll(context, defineQuotes(context, MAX_TASK_COUNT, Key.ofEvidence("rate")).size());
+      WriteRequest.Builder deletes = WriteRequest.newBuilder();
+      IntStream.range(0, 2_048)
+          .forEach(index -> deletes.addChangesBuilder().setDeleteEvidence("row/" + index));
+      WriteRequest.Builder request = context.writer.assignWriteId(deletes).toBuilder();
+      request.getIdBuilder().setOverlapsEarlierWrite(true);
+      context.waitFor(context.getApi(0).write(request.build()));
+      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+
+      context.putEvidence("rate", 1);
+      context.runFor(1_000);
+
+      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT * 2 / 3);
     }
   }
 
