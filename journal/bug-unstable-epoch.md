@@ -15,6 +15,7 @@ which one flagged non-voter beside a running cluster does too.
 **Fix.** An epoch starts only after a majority has stored an entry of its term. A voter with such a term now counts toward no barrier until it has the epoch,
 so no barrier can miss one. That needs the log's majority to intersect the layout's, which the replacement of a voter beside a demoted one does not ensure.
 So a node that has an epoch also counts only the replies that have it, and acknowledges no write until a later revision is stable. No node takes another's epoch as proof that its own entries are stable.
+That rule first covered only a peer's stable revision. An independent tester (a model) saw by reading that a peer's received revision still counted toward the majority for an entry that its epoch may have lost.
 
 **Rejected.** The leader's rules alone leave a follower that has freed its values to load the snapshot, and a read that follows a barrier from just before the epoch.
 An epoch that waits in the feed like an entry would need a new snapshot format.

@@ -238,8 +238,13 @@ final class EvidenceFeed {
     return 2 * count > voters.size();
   }
 
+  /** A peer in a later epoch may lack the entry; see {@link #learnStableRevision}. */
   private boolean hasReceived(int receiverId, long revision) {
-    return receiverId == nodeId || getPeer(receiverId).receivedRevision >= revision;
+    if (receiverId == nodeId) {
+      return true;
+    }
+    long peerRevision = getPeer(receiverId).receivedRevision;
+    return peerRevision >= revision && !RecoveryEpoch.isBetween(receivedRevision, peerRevision);
   }
 
   private Peer getPeer(int peerId) {

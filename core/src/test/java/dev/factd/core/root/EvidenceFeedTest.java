@@ -103,6 +103,9 @@ class EvidenceFeedTest {
         FeedEntry.newBuilder().setRevision(1).setPayload(createEntry(1).toByteString()).build());
 
     feed.learnStableRevision(1_000_000);
+    for (int voterId : List.of(0, 1)) {
+      feed.receiveSync(voterId, Sync.newBuilder().setReceivedRevision(1_000_000).build());
+    }
     feed.applyStableEntries();
     assertThat(appliedRevisions).isEmpty();
 
