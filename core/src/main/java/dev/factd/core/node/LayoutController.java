@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,8 +117,13 @@ final class LayoutController {
     }
     ClusterObservation observation = observeCluster(layout, members);
     splitAdmission = new ReplicaAdmission(memoryReports);
+    IntPredicate isServing = shard -> lostShards.isServing(layout, shard);
     Optional<ClusterLayout> next =
-        ShardFounding.planNextLayout(layout, shard -> lostShards.isServing(layout, shard))
+        ShardFounding.planNextLayout(layout, isServing)
+            .or(
+                () ->
+                    ShardFounding.clearAcceptedLosses(
+                        layout, isServing, lostShards.getReportedShardCount(layout)))
             .or(() -> TermFloors.planNextLayout(layout, lostShards::getLeaderTerm))
             .or(
                 () ->

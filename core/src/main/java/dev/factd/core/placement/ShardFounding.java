@@ -6,6 +6,7 @@ import dev.factd.core.wire.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Records in the layout that a shard has a log, as pure functions. From then on, replicas that are
@@ -87,6 +88,27 @@ public final class ShardFounding {
       }
     }
     return next.build();
+  }
+
+  /**
+   * Returns the layout of the next generation if the accepted losses are left over, as for a shard
+   * that does not exist. Until every shard serves, one may still report a lost split.
+   *
+   * @param reportedCount the highest {@code Leadership.split_shard_count}
+   */
+  public static Optional<ClusterLayout> clearAcceptedLosses(
+      ClusterLayout layout, IntPredicate isServing, int reportedCount) {
+    if (layout.getAcceptedLossShardsCount() == 0
+        || layout.getHasPendingShard()
+        || reportedCount > layout.getShardsCount()
+        || !IntStream.range(0, layout.getShardsCount()).allMatch(isServing)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        layout.toBuilder()
+            .setGeneration(layout.getGeneration() + 1)
+            .clearAcceptedLossShards()
+            .build());
   }
 
   /**

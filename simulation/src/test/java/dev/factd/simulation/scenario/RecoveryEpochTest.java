@@ -243,6 +243,24 @@ class RecoveryEpochTest {
     assertThat(answerCount).as("runs in which the source has answered").isGreaterThanOrEqualTo(3);
   }
 
+  /** It would apply to a later recovery that loses the split of that shard. */
+  @SeededTest
+  void acceptedLossOfANonexistentShardEndsWithTheRecovery(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List<Integer> nodeIds = List.of(0, 1, 2);
+      context.defineQuote();
+      nodeIds.forEach(context.cluster::crashNode);
+
+      nodeIds.forEach(
+          id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(nodeIds), List.of(1)));
+      nodeIds.forEach(context::waitUntilReady);
+      context.runFor(2_000);
+
+      assertThat(context.cluster.getConsensus().getSavedLayout(0).getAcceptedLossShardsList())
+          .isEmpty();
+    }
+  }
+
   /** Returns whether the move's source has answered. Its removal goes on, so it may exit first. */
   private static boolean forceAfterAbandonedMove(long seed) {
     TestCluster context = TestCluster.startWithSpareNode(seed, 1);
