@@ -114,7 +114,10 @@ public final class FactRecord {
   /** Records that the fact's withdrawal is not the result of a run that read other keys. */
   FactRecord withoutFailedRun() {
     return withAnnotations(
-        getAnnotations().toBuilder().setRunKeys(RunKeys.getDefaultInstance()).build());
+        getAnnotations().toBuilder()
+            .setRunKeys(RunKeys.getDefaultInstance())
+            .clearSettledRevision()
+            .build());
   }
 
   /** Replaces the annotations. The result has a stale mark. */

@@ -48,6 +48,55 @@ class EvictedFactWaitTest {
     }
   }
 
+  @Test
+  void redefinedFactsDoNotKeepTheFailuresOfTheirEvictedTasks() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
+      List<String> keys = defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
+      context.startWorker();
+      setHeapBytes(context, HEAP_BYTES);
+      long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+      assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(keys.size());
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(1_000);
+
+      keys.forEach(context::redefineFact);
+
+      assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A FAILED input is evicted while its reader runs, and repeats its own inputs' runs",
+      withExceptions = OpenBugException.class)
+  void failureSpreadsThroughChainsBeyondTheLimitWithinFiveSeconds() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
+      for (String key : defineQuotes(context, new Program(FUNCTION, steps, 10, 0))) {
+        String inputKey = key;
+        for (int depth = 1; depth < 10; depth++) {
+          context.defineFact(key + "/" + depth, Key.ofFact(inputKey));
+          inputKey = key + "/" + depth;
+        }
+      }
+      context.startWorker();
+      context.runFor(2_000);
+      assertThat(failChains(context).getFailedCount()).isEqualTo(10 * MAX_TASK_COUNT);
+      context.putEvidence("rate", 1);
+      context.runFor(2_000);
+      setHeapBytes(context, 4 * HEAP_BYTES);
+
+      RepairProgress progress = failChains(context);
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  private static RepairProgress failChains(TestCluster context) {
+    return waitForRepairs(context, context.putEvidence("rate", INVALID_VALUE).getRevision(), 5_000);
+  }
+
   @SeededTest
   void waitCoversEvictedReadersOnceTheirInputHasCommitted(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
