@@ -3,6 +3,8 @@ package dev.factd.simulation;
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Operator;
 import dev.factd.simulation.client.Workload;
@@ -37,8 +39,15 @@ public final class Simulation {
   /** A large graph takes as long as dozens of small ones. */
   private static final int LARGE_GRAPH_SEED_INTERVAL = 50;
 
+  /** The fixed seeds of tests and mutations are lower, and have no memory limit. */
+  static final long FIRST_SMALL_HEAP_SEED = 23_000;
+
+  static final int SMALL_HEAP_SEED_INTERVAL = 23;
+  private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
+
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
-      List.copyOf(EnumSet.complementOf(EnumSet.of(RandomGraph.Shape.LARGE)));
+      List.copyOf(
+          EnumSet.complementOf(EnumSet.of(RandomGraph.Shape.MEDIUM, RandomGraph.Shape.LARGE)));
 
   private Simulation() {}
 
@@ -63,20 +72,52 @@ public final class Simulation {
   private static Summary runCluster(Scheduler scheduler, long seed) {
     boolean hasMembershipChanges = seed % 3 == 0;
     ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
-    RandomGraph.Shape shape =
-        seed % LARGE_GRAPH_SEED_INTERVAL == 0
-            ? RandomGraph.Shape.LARGE
-            : scheduler.drawElement(SMALL_SHAPES);
+    RandomGraph.Shape shape = drawShape(scheduler, seed);
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
     RandomGraph graph = new RandomGraph(scheduler, catalog, shape);
-    SimulatedCluster cluster = new SimulatedCluster(scheduler, settings);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler,
+            settings,
+            hasSmallHeap(seed) ? List.of(drawSmallHeap(scheduler, settings, seed)) : List.of());
     try {
       return runPhases(cluster, catalog, graph, seed);
     } catch (Invariant.Stall stall) {
       checkStalledHistory(cluster, catalog, stall);
       throw stall;
     }
+  }
+
+  private static boolean hasSplits(long seed) {
+    return seed % 4 == 0;
+  }
+
+  private static boolean hasSmallHeap(long seed) {
+    return seed >= FIRST_SMALL_HEAP_SEED && seed % SMALL_HEAP_SEED_INTERVAL == 0;
+  }
+
+  private static RandomGraph.Shape drawShape(Scheduler scheduler, long seed) {
+    if (hasSmallHeap(seed)) {
+      return RandomGraph.Shape.MEDIUM;
+    }
+    return seed % LARGE_GRAPH_SEED_INTERVAL == 0
+        ? RandomGraph.Shape.LARGE
+        : scheduler.drawElement(SMALL_SHAPES);
+  }
+
+  /** Returns a heap that shrinks every budget. Its negative use keeps admission from refusing. */
+  private static MemoryLimit drawSmallHeap(
+      Scheduler scheduler, ClusterSettings settings, long seed) {
+    // A shard's reserve is a sixteenth of its share, and must hold a task with an attempt.
+    int shardCount = hasSplits(seed) ? MAX_SHARD_COUNT_AFTER_SPLITS : settings.shardCount();
+    long maxTaskCount = shardCount * scheduler.drawElement(List.of(96L, 128L));
+    scheduler.trace(() -> "maxTaskCount=" + maxTaskCount);
+    return MemoryLimit.newBuilder()
+        .setKind(MemoryLimit.Kind.KIND_HEAP)
+        .setLimitBytes(maxTaskCount * HeapBudgets.HEAP_BYTES_PER_TASK)
+        .setUsedBytes(-(1L << 40))
+        .build();
   }
 
   /** Throws a violation of safety, if there is one, with {@code stall} as its cause. */
@@ -107,7 +148,7 @@ public final class Simulation {
     faults.start();
     Operator operator = new Operator(cluster, transport);
     operator.start();
-    if (seed % 4 == 0) {
+    if (hasSplits(seed)) {
       operator.startSplits();
     }
     long endNanos = scheduler.getTimeNanos() + scheduler.drawLogUniform(SECOND, 6 * SECOND);

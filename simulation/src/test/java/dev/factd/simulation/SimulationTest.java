@@ -34,6 +34,14 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithASmallHeapKeepEveryInvariant() {
+    for (long index = 0; index < 12; index++) {
+      long seed = Simulation.FIRST_SMALL_HEAP_SEED + index * Simulation.SMALL_HEAP_SEED_INTERVAL;
+      assertThat(Simulation.runSeed(seed, TraceLevel.NONE).coverage().commitCount()).isPositive();
+    }
+  }
+
+  @Test
   void seedRepeatsExactly() {
     for (long seed = 1; seed <= 15; seed++) {
       assertThat(Simulation.runSeed(seed, TraceLevel.NONE))

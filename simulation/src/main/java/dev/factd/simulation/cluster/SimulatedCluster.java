@@ -2,6 +2,7 @@ package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.History;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 public final class SimulatedCluster {
   private final Scheduler scheduler;
   private final ClusterSettings settings;
+  private final List<MemoryLimit> memoryLimits;
   private final Network network;
   private final SimulatedConsensus consensus;
   private final History history;
@@ -33,6 +35,13 @@ public final class SimulatedCluster {
 
   /** Starts all nodes with empty disks. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+    this(scheduler, settings, List.of());
+  }
+
+  /** Every node reports {@code memoryLimits}, also after a restart. */
+  public SimulatedCluster(
+      Scheduler scheduler, ClusterSettings settings, List<MemoryLimit> memoryLimits) {
+    this.memoryLimits = memoryLimits;
     this.scheduler = scheduler;
     this.settings = settings;
     this.shardCount = settings.shardCount();
@@ -162,6 +171,10 @@ public final class SimulatedCluster {
 
   public ClusterSettings getSettings() {
     return settings;
+  }
+
+  public List<MemoryLimit> getMemoryLimits() {
+    return memoryLimits;
   }
 
   public Network getNetwork() {

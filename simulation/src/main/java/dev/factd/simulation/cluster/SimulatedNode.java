@@ -37,7 +37,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedProcess.Loop nodeLoop;
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
-  private Function<MemorySize, List<MemoryLimit>> memoryModel = _ -> List.of();
+  private Function<MemorySize, List<MemoryLimit>> memoryModel;
   private final ConsensusFactory consensusFactory;
   private final Node node;
   private final NodeApi recordingApi;
@@ -56,6 +56,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
     ClusterSettings settings = cluster.getSettings();
     this.cluster = cluster;
     this.nodeId = nodeId;
+    memoryModel = _ -> cluster.getMemoryLimits();
     process =
         new SimulatedProcess(cluster.getScheduler(), "node " + nodeId, settings.maxClockDrift());
     nodeLoop = process.createLoop("node loop");

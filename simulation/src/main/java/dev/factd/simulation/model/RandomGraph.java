@@ -27,6 +27,8 @@ public final class RandomGraph {
     WIDE,
     /** Each fact reads its predecessor. */
     DEEP,
+    /** Hundreds of facts, which exceed a small task limit. */
+    MEDIUM,
     /** Thousands of facts, so that queues, batches and windows reach their limits. */
     LARGE
   }
@@ -50,7 +52,7 @@ public final class RandomGraph {
     int evidenceCount =
         switch (shape) {
           case TINY -> random.nextInt(1, 4);
-          case MIXED, DEEP, LARGE -> random.nextInt(3, 16);
+          case MIXED, DEEP, MEDIUM, LARGE -> random.nextInt(3, 16);
           case WIDE -> random.nextInt(80, 140);
         };
     int factCount =
@@ -59,6 +61,7 @@ public final class RandomGraph {
           case MIXED -> random.nextInt(5, 30);
           case WIDE -> random.nextInt(4, 12);
           case DEEP -> random.nextInt(15, 45);
+          case MEDIUM -> random.nextInt(100, 500);
           case LARGE -> random.nextInt(1_000, 6_000);
         };
     evidenceKeys = IntStream.range(0, evidenceCount).mapToObj(index -> "e" + index).toList();
@@ -68,7 +71,9 @@ public final class RandomGraph {
             .toList();
     // In a large graph, nearly every fact would otherwise depend on a cycle or a failure.
     double defectScale = shape == Shape.LARGE ? 0.01 : 1;
-    cycleProbability = defectScale * scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.3));
+    // The facts of a cycle keep their tasks, so they must fit into the task limit.
+    double cycleScale = shape == Shape.MEDIUM ? 0.1 : defectScale;
+    cycleProbability = cycleScale * scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.3));
     failureProbability = defectScale * scheduler.drawElement(List.of(0.0, 0.0, 0.1));
     maxComputeNanos = scheduler.drawElement(List.of(2L, 20L, 20L, 400L)) * MILLISECOND;
     factKeys.forEach(key -> catalog.addInitialDefinition(drawDefinition(key)));
@@ -125,7 +130,8 @@ public final class RandomGraph {
 
   /** A large graph has few slow facts, so that one slot can repair it within a step's timeout. */
   private long drawComputeNanos() {
-    boolean mayBeSlow = shape != Shape.LARGE || scheduler.drawBoolean(0.02);
+    boolean mayBeSlow =
+        (shape != Shape.MEDIUM && shape != Shape.LARGE) || scheduler.drawBoolean(0.02);
     return scheduler.drawLogUniform(
         100 * MICROSECOND, mayBeSlow ? maxComputeNanos : 2 * MILLISECOND);
   }
