@@ -2,7 +2,9 @@
 
 import gc
 import itertools
+import math
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -35,6 +37,19 @@ def send_signal(*_):
 
 with patch("factd._locks.KeyLocks.request_locks", send_signal):
     {call}
+"""
+
+SLOW_HANDLER_PROGRAM = """
+import contextlib, signal, sys, time, factd
+
+publisher = factd.Client(factd.ClientOptions(sys.argv[1], timeout_s=1)).create_publisher()
+interval_s = factd.publisher._EXPIRY_CHECK_INTERVAL_S
+signal.signal(signal.SIGALRM, lambda *_: time.sleep(interval_s))
+publisher.publish("key", b"")
+signal.setitimer(signal.ITIMER_REAL, interval_s / 2)
+with contextlib.suppress(factd.FactdError):
+    publisher.flush()
+    sys.exit("flush succeeded without an acknowledgement")
 """
 
 
@@ -92,6 +107,45 @@ def test_interrupt_at_any_point_of_a_flush_reaches_the_caller(node: FakeNode, mo
                     run_with_handler(publisher.flush, raise_interrupt, event_index)
         finally:
             node.release_writes()
+
+
+def test_flush_times_out_after_a_signal_handler_has_outlasted_its_poll_interval() -> None:
+    """The server is silent, because any response would wake the flush."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"127.0.0.1:{server.getsockname()[1]}"
+        subprocess.run([sys.executable, "-c", SLOW_HANDLER_PROGRAM, address], check=True, timeout=TIMEOUT_S)
+
+
+@pytest.mark.parametrize("operation", ["wait_for_termination", "wait_before_retry", "close_cluster", "close_streams"])
+def test_interrupt_at_any_point_of_a_wait_reaches_the_caller(
+    node: FakeNode, monkeypatch: pytest.MonkeyPatch, operation: str
+) -> None:
+    monkeypatch.setattr("factd._cluster._CLOSE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr("factd._streams._CLOSE_TIMEOUT_S", 0.01)
+
+    def interrupt_wait(event_index: int) -> bool:
+        client = Client(node.address)
+        consumer = client.consume("name", lambda _: None)
+        wait_until(lambda: consumer._streams._streams)
+        waits: dict[str, Callable[[], object]] = {
+            "wait_for_termination": lambda: consumer.wait_for_termination(0.001),
+            "wait_before_retry": lambda: client._cluster.wait_before_retry(0, math.inf),
+            "close_cluster": client._cluster.close,
+            "close_streams": consumer._streams.close,
+        }
+        is_interrupted = True
+        with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+            # No connection or stream ends, so closing waits until its timeout.
+            patch.setattr("factd._connection.Connection.start_closing", lambda _: None)
+            patch.setattr("factd._streams.Stream.finish_requests", lambda _: None)
+            patch.setattr("factd._streams.Stream.cancel", lambda _: None)
+            is_interrupted = run_with_handler(waits[operation], raise_interrupt, event_index)
+        client.close()
+        return is_interrupted
+
+    for event_index in itertools.count():
+        if not interrupt_wait(event_index):
+            return
 
 
 def test_registered_write_is_sent_while_a_signal_handler_runs(node: FakeNode) -> None:

@@ -6,7 +6,7 @@
 
 **Cause.** `Condition.wait` releases its lock before the `try` that takes it back. After an exception in between, the enclosing `with` released it again.
 
-**Fix.** A flush waits without the lock, on a `SimpleQueue` of its own, as unary calls do.
+**Fix.** A flush waits without the lock, on a `SimpleQueue` of its own, as unary calls do. A [later fix](bug-python-flush-loses-timeout.md) replaced that queue.
 
 **Cost.** One queue for each flush.
 

@@ -14,6 +14,7 @@ import grpc
 from google.protobuf.message import Message
 
 from factd._connection import ClusterIdentity, Connection
+from factd._event import SignalSafeEvent
 from factd._limits import clamp_timeout
 from factd.errors import FactdError, PermanentError, create_unavailable
 from factd.options import ClientOptions
@@ -46,7 +47,7 @@ class Cluster:
         # The locks of the client that its caller's thread can hold, and that closing needs.
         self.client_locks = [self._lock]
         self.identity = ClusterIdentity(self._lock)
-        self._closed = threading.Event()
+        self._closed = SignalSafeEvent()
         self._connections_by_address: dict[str, Connection] = {}
         # Includes the replaced connections that still have calls.
         self._all_connections: WeakSet[Connection] = WeakSet()
@@ -231,7 +232,7 @@ class Cluster:
         return None if self.options.ca_file is None else Path(self.options.ca_file).read_bytes()
 
 
-def _poll_topologies(cluster_reference: ref[Cluster], closed: threading.Event) -> None:
+def _poll_topologies(cluster_reference: ref[Cluster], closed: SignalSafeEvent) -> None:
     """Ask every address in turn, because a node that is cut off from the others learns of no new member."""
     for index in itertools.count():
         if closed.wait(_POLL_INTERVAL_S) or (cluster := cluster_reference()) is None:

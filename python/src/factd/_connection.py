@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import grpc
 
+from factd._event import SignalSafeEvent
 from factd._limits import MAX_MESSAGE_BYTES
 from factd.errors import FactdError, convert_rpc_error, create_unavailable
 
@@ -34,7 +35,7 @@ class Connection:
         self.min_reconnect_time = time.monotonic() + _MIN_CONNECTION_AGE_S
         self.ca_certificates = ca_certificates
         self.has_response = False
-        self.closed = threading.Event()
+        self.closed = SignalSafeEvent()
         if ca_certificates is None:
             self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
         else:

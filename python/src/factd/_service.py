@@ -1,9 +1,9 @@
 """The life cycle that workers and consumers share."""
 
-import threading
 from abc import ABC, abstractmethod
 from typing import Self
 
+from factd._event import SignalSafeEvent
 from factd._limits import clamp_timeout
 from factd._streams import LOGGER
 
@@ -12,7 +12,7 @@ class Termination:
     """The first reason for which a service stopped."""
 
     def __init__(self, service_name: str) -> None:
-        self.event = threading.Event()
+        self.event = SignalSafeEvent()
         self.error: BaseException | None = None
         self._service_name = service_name
 

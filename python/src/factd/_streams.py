@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 
 from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
+from factd._event import SignalSafeEvent
 from factd._receipts import Receipts
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable
@@ -74,7 +75,7 @@ class Stream:
         self, cluster: Cluster, address: str, node_id: int | None, method: str, listener: StreamListener
     ) -> None:
         self.address = address
-        self.ended = threading.Event()
+        self.ended = SignalSafeEvent()
         self.response_count = 0
         # While this event is clear, flow control pauses the node. A listener may replace it in on_open.
         self.has_room = threading.Event()
@@ -152,7 +153,7 @@ class StreamSet:
         self._method = method
         self._listener = listener
         self._lock = threading.Lock()
-        self._closed = threading.Event()
+        self._closed = SignalSafeEvent()
         self._streams: dict[int | None, Stream] = {}
         self._node_threads: dict[int, threading.Thread] = {}
         self._timeout_tick_counts: dict[int | None, int] = {}

@@ -4,11 +4,10 @@ import math
 import threading
 import time
 from collections import Counter, deque
-from contextlib import suppress
 from dataclasses import dataclass, field
-from queue import Empty, SimpleQueue
 
 from factd._cluster import Cluster
+from factd._event import SignalSafeEvent
 from factd._limits import check_key, check_value, split_into_batches
 from factd._locks import LockSet
 from factd._signals import check_is_not_held, run_close
@@ -56,8 +55,7 @@ class _PendingValue:
 @dataclass(eq=False)
 class _Flush:
     failure: FactdError | None = None
-    # An exception from a signal handler can end Condition.wait without its lock.
-    wakeups: SimpleQueue[None] = field(default_factory=SimpleQueue)
+    wakeup: SignalSafeEvent = field(default_factory=SignalSafeEvent)
 
 
 def _select_failure(first: FactdError | None, second: FactdError | None) -> FactdError | None:
@@ -180,8 +178,8 @@ class _Sender:
                 self._condition.notify_all()
                 values = deque(self._latest_values.values())
             while not self._try_finish_flush(values):
-                with suppress(Empty):
-                    flush.wakeups.get(timeout=_EXPIRY_CHECK_INTERVAL_S)
+                flush.wakeup.wait(_EXPIRY_CHECK_INTERVAL_S)
+                flush.wakeup.clear()
         finally:
             self._running_flushes.discard(flush)
         if flush.failure:
@@ -205,8 +203,7 @@ class _Sender:
 
     def _wake_flushes(self) -> None:
         for flush in self._running_flushes.copy():
-            if flush.wakeups.empty():
-                flush.wakeups.put(None)
+            flush.wakeup.set()
 
     def on_open(self, stream: Stream) -> None:
         with self._lock:
