@@ -46,15 +46,8 @@ class SnapshotMemoryTest {
       context.defineQuote();
       ManualWorker worker = new ManualWorker(context, nodeId, 300_000);
       Job job = worker.takeJob();
-      context.network.dropMessages(
-          TestCluster.matchNode(nodeId, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
-      for (int count = 0; count < 150; count++) {
-        context.putEvidence("other", count);
-      }
-      context.runFor(500);
 
-      context.network.dropMessages(TestCluster.matchNode(nodeId, Network.PEER_CHANNEL));
-      waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 0);
+      startRootSnapshotLoad(context, nodeId);
       worker.startRead(job, Key.ofEvidence("fee"));
 
       waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 3);
@@ -74,14 +67,7 @@ class SnapshotMemoryTest {
       long revision = context.waitFor(context.getApi(nodeId).write(write)).getRevision();
       context.putEvidence("other", 1);
       context.runFor(200);
-      context.network.dropMessages(
-          TestCluster.matchNode(nodeId, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
-      for (int count = 0; count < 150; count++) {
-        context.putEvidence("other", count);
-      }
-      context.runFor(500);
-      context.network.dropMessages(TestCluster.matchNode(nodeId, Network.PEER_CHANNEL));
-      waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 0);
+      startRootSnapshotLoad(context, nodeId);
 
       CompletableFuture<WriteResponse> retry = context.getApi(nodeId).write(write);
 
@@ -90,6 +76,18 @@ class SnapshotMemoryTest {
       context.healNetwork();
       assertThat(context.waitFor(retry).getRevision()).isEqualTo(revision);
     }
+  }
+
+  /** Returns when {@code nodeId} has freed its evidence. Its peer channel stays disconnected. */
+  private static void startRootSnapshotLoad(TestCluster context, int nodeId) {
+    context.network.dropMessages(
+        TestCluster.matchNode(nodeId, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
+    for (int count = 0; count < 150; count++) {
+      context.putEvidence("other", count);
+    }
+    context.runFor(500);
+    context.network.dropMessages(TestCluster.matchNode(nodeId, Network.PEER_CHANNEL));
+    waitForStatus(context, nodeId, status -> status.getEvidenceCount() == 0);
   }
 
   private static void waitForStatus(
