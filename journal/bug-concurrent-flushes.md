@@ -1,6 +1,6 @@
 # One of two concurrent flushes succeeded although a value had failed
 
-**Found by** a model, as a lead, and confirmed on a real node.
+**Found by** a developer (a model), who confirmed a model's lead on a real node.
 
 **Symptom.** With the node paused, two threads flushed one publisher. One got the timeout, and the other returned normally, in Java and in Python.
 

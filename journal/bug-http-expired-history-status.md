@@ -1,6 +1,6 @@
 # HTTP reported an applied write with the status of a failed condition
 
-**Found by** a model, as a lead, and confirmed on a real node.
+**Found by** a developer (a model), who confirmed a model's lead on a real node.
 
 **Symptom.** A compare-and-set with an `id` was applied. Its retry, after 1.1 million other writes, got 409, which the status table explained as "a condition failed".
 

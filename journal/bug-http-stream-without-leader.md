@@ -1,6 +1,6 @@
 # An HTTP notice stream stayed open without the notices of one leader
 
-**Found by** a model, as the remaining case of [the stream of a node that is cut off](bug-http-stream-of-cut-off-node.md), and confirmed on real nodes.
+**Found by** a developer (a model), as the remaining case of [the stream of a node that is cut off](bug-http-stream-of-cut-off-node.md), and confirmed on real nodes.
 
 **Symptom.** A proxy closed or silenced one node's client port, and its peer port kept working. The streams of other nodes had heartbeats, but nothing from that node's shards.
 

@@ -1,6 +1,6 @@
 # Import stored rulers, and split rows with another delimiter inside a number
 
-**Found by** a model, as a lead, and confirmed on a real node.
+**Found by** a developer (a model), who confirmed a model's lead on a real node.
 
 **Symptom.** `---,---` became the record `---`. Below `key,value`, the row `b;2,5` became the key `b;2` with the value `5`. Both imports exited with 0.
 

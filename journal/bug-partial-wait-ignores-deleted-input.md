@@ -6,6 +6,8 @@
 
 **Cause.** The wait [requested the deleted input](bug-partial-waits-never-end.md), but its status counted only for a required input, or one in the watch's set. A wait that is partial from its start has no such set.
 
-**Fix.** The watch remembers the hash of the deleted input. It costs nothing.
+**Fix.** The watch remembers the hash of the deleted input.
+
+**Cost.** None.
 
 **Test.** `BatchReadLimitTest.deleteOfAnInputThatWasValidDuringTheRunWithdrawsTheTotal`.

@@ -1,6 +1,6 @@
 # Interrupted Python calls left threads behind
 
-**Found by** a model, as a lead, and confirmed on a real node.
+**Found by** a developer (a model), who confirmed a model's lead on a real node.
 
 **Symptom.** After 10,000 calls that `KeyboardInterrupt` had ended, the process had over 2,000 idle `factd-call` threads.
 

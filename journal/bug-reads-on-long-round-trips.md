@@ -1,6 +1,6 @@
 # Reads from a shard's leader always failed over a long round trip
 
-**Found by** a model, as a lead, and confirmed on real nodes.
+**Found by** a developer (a model), who confirmed a model's lead on real nodes.
 
 **Symptom.** With a round trip of 1.6 s between nodes, every forwarded lookup and explanation was refused as `UNAVAILABLE`. Listings and scans already failed at 1.2 s. The documented limit is 2 s.
 

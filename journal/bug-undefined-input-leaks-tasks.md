@@ -6,6 +6,8 @@
 
 **Cause.** The leader counts such tasks in a set, which only a status request purged. Each retry of the evicted facts added their new tasks.
 
-**Fix.** A task leaves the set when its wait ends, or its input is defined. That costs one probe for each wait.
+**Fix.** A task leaves the set when its wait ends, or its input is defined.
+
+**Cost.** One probe for each wait.
 
 **Test.** `MemoryLeakTest.leaderKeepsNoEndedTaskOfAReaderOfAnUndefinedFact`. The status now reports the set's size, so a leak shows as a wrong count. The former purge hid it from every request.
