@@ -6,6 +6,8 @@
 
 **Cause.** A redefinition emptied the keys of the failed run, but kept the revision of its failure. No key could then end that failure.
 
-**Fix.** It clears the revision too, at no cost.
+**Fix.** It clears the revision too.
+
+**Cost.** None.
 
 **Test.** `EvictedFactWaitTest.redefinedFactsDoNotKeepTheFailuresOfTheirEvictedTasks`.

@@ -51,17 +51,26 @@ public final class Simulation {
 
   private Simulation() {}
 
-  /** Throws an {@link AssertionError} that names the replay command if the seed fails. */
+  /**
+   * Throws an {@link AssertionError} that names the replay command if the seed fails. Some seeds
+   * have a second run with a small heap, and return its summary.
+   */
   public static Summary runSeed(long seed, TraceLevel traceLevel) {
+    Summary summary = runSeed(seed, /* hasSmallHeap= */ false, traceLevel);
+    return hasSmallHeapRun(seed) ? runSeed(seed, /* hasSmallHeap= */ true, traceLevel) : summary;
+  }
+
+  private static Summary runSeed(long seed, boolean hasSmallHeap, TraceLevel traceLevel) {
     Scheduler scheduler = new Scheduler(seed, traceLevel);
     try {
-      return runCluster(scheduler, seed);
+      return runCluster(scheduler, seed, hasSmallHeap);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       throw new AssertionError(
           String.format(
               Locale.ROOT,
-              "seed %d failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API",
+              "seed %d%s failed after %d simulated ms: %s%nreplay: simulation/run --first-seed %d --trace API",
               seed,
+              hasSmallHeap ? " with a small heap" : "",
               scheduler.getTimeNanos() / Scheduler.MILLISECOND,
               error instanceof Invariant.Violation ? error.getMessage() : error,
               seed),
@@ -69,10 +78,10 @@ public final class Simulation {
     }
   }
 
-  private static Summary runCluster(Scheduler scheduler, long seed) {
+  private static Summary runCluster(Scheduler scheduler, long seed, boolean hasSmallHeap) {
     boolean hasMembershipChanges = seed % 3 == 0;
     ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
-    RandomGraph.Shape shape = drawShape(scheduler, seed);
+    RandomGraph.Shape shape = hasSmallHeap ? RandomGraph.Shape.MEDIUM : drawShape(scheduler, seed);
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
     RandomGraph graph = new RandomGraph(scheduler, catalog, shape);
@@ -80,7 +89,7 @@ public final class Simulation {
         new SimulatedCluster(
             scheduler,
             settings,
-            hasSmallHeap(seed) ? List.of(drawSmallHeap(scheduler, settings, seed)) : List.of());
+            hasSmallHeap ? List.of(drawSmallHeap(scheduler, settings, seed)) : List.of());
     try {
       return runPhases(cluster, catalog, graph, seed);
     } catch (Invariant.Stall stall) {
@@ -93,14 +102,11 @@ public final class Simulation {
     return seed % 4 == 0;
   }
 
-  private static boolean hasSmallHeap(long seed) {
+  private static boolean hasSmallHeapRun(long seed) {
     return seed >= FIRST_SMALL_HEAP_SEED && seed % SMALL_HEAP_SEED_INTERVAL == 0;
   }
 
   private static RandomGraph.Shape drawShape(Scheduler scheduler, long seed) {
-    if (hasSmallHeap(seed)) {
-      return RandomGraph.Shape.MEDIUM;
-    }
     return seed % LARGE_GRAPH_SEED_INTERVAL == 0
         ? RandomGraph.Shape.LARGE
         : scheduler.drawElement(SMALL_SHAPES);
