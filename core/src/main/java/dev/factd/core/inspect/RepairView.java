@@ -6,6 +6,7 @@ import dev.factd.protocol.RepairState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What inspection needs from a shard leader's repair engine. Runs on the shard loop. */
@@ -54,10 +55,10 @@ public interface RepairView {
   boolean hasRepairs();
 
   /**
-   * Whether this node has a replica of a fact of any shard, without a commit at {@code revision} or
-   * later.
+   * Returns the revision of the last commit of a fact of any shard, if a local replica has the
+   * fact.
    */
-  boolean hasNoCommitSince(long factHash, long revision);
+  OptionalLong findValidatedRevision(long factHash);
 
   /** Returns a copy of the hashes of all facts that have a repair, in any order. */
   LongArrayList copyRepairHashes();

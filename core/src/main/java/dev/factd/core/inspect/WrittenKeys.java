@@ -73,7 +73,8 @@ final class WrittenKeys {
   /**
    * Whether an evicted task had failed or was blocked after the write, and no key of its run has
    * changed since. If those keys may be incomplete, it must have done so at {@code startRevision}
-   * or later. A worker ends a block without a revision, so the input must have no newer commit.
+   * or later. A worker or a first definition ends a block without a revision, so the input must
+   * have no newer commit.
    */
   boolean isStillSettled(FactAnnotations annotations, long startRevision) {
     long settledRevision = annotations.getSettledRevision();
@@ -96,9 +97,13 @@ final class WrittenKeys {
         return false;
       }
     }
-    return annotations.getBlockerHash() == 0
-        || annotations.getIsBlockerUndefined()
-        || repairs.hasNoCommitSince(annotations.getBlockerHash(), settledRevision);
+    // An undefined fact has no record. A blocked input without one has no local replica.
+    long blockerHash = annotations.getBlockerHash();
+    long inputHash = annotations.getBlockedInputHash();
+    return (inputHash == 0
+            || repairs.findValidatedRevision(inputHash).orElse(Long.MAX_VALUE) < settledRevision)
+        && (blockerHash == inputHash
+            || repairs.findValidatedRevision(blockerHash).orElse(0) < settledRevision);
   }
 
   /** Without the write's keys, every key that has been written since counts. */

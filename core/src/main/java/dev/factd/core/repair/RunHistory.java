@@ -248,9 +248,11 @@ final class RunHistory {
     if (attempt.failure != null) {
       return 0;
     }
-    return attempt.undefinedFactHash != 0
-        ? attempt.undefinedFactHash
-        : Objects.requireNonNull(task.inputWait).getBlocker().getRef().getHash();
+    return attempt.undefinedFactHash != 0 ? attempt.undefinedFactHash : getAwaitedInputHash(task);
+  }
+
+  private static long getAwaitedInputHash(Task task) {
+    return Objects.requireNonNull(task.inputWait).getBlocker().getRef().getHash();
   }
 
   private void logKeys(
@@ -285,13 +287,16 @@ final class RunHistory {
     }
     if (next.hasRunKeys() != logged.hasRunKeys()
         || !next.getRunKeys().equals(logged.getRunKeys())) {
-      next.clearSettledRevision().clearBlockerHash().clearIsBlockerUndefined();
+      next.clearSettledRevision().clearBlockerHash().clearBlockedInputHash();
     }
     if (task.attempt != null
         && settledRevision > 0
         && settledRevision >= next.getSettledRevision()) {
       next.setSettledRevision(settledRevision).setBlockerHash(findBlockerHash(task, task.attempt));
-      next.setIsBlockerUndefined(next.getBlockerHash() != 0 && task.attempt.undefinedFactHash != 0);
+      next.setBlockedInputHash(
+          next.getBlockerHash() == 0 || InputWaits.hasUndefinedInput(task)
+              ? 0
+              : getAwaitedInputHash(task));
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());

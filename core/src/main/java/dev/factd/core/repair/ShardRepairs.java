@@ -25,6 +25,7 @@ import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -424,17 +425,15 @@ public final class ShardRepairs {
         : runs.getReads(task.hash);
   }
 
-  /** See {@link RepairView#hasNoCommitSince}. A hash does not determine the shard. */
-  public boolean hasNoCommitSince(long factHash, long revision) {
+  /** See {@link RepairView#findValidatedRevision}. A hash does not determine the shard. */
+  public OptionalLong findValidatedRevision(long factHash) {
     return IntStream.range(0, host.getShardCount())
-            .mapToObj(host::getLocalStore)
-            .filter(Objects::nonNull)
-            .map(store -> store.getCopy(factHash))
-            .filter(Objects::nonNull)
-            .mapToLong(FactRecord::getValidatedRevision)
-            .max()
-            .orElse(Long.MAX_VALUE)
-        < revision;
+        .mapToObj(host::getLocalStore)
+        .filter(Objects::nonNull)
+        .map(store -> store.getCopy(factHash))
+        .filter(Objects::nonNull)
+        .mapToLong(FactRecord::getValidatedRevision)
+        .max();
   }
 
   /** See {@link RepairView#copyRunHashes}. */

@@ -8,6 +8,7 @@ import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a leader's repairs to its lookups and its inspector. Runs on the shard loop. */
@@ -76,8 +77,8 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public boolean hasNoCommitSince(long factHash, long revision) {
-    return leader.repairs.hasNoCommitSince(factHash, revision);
+  public OptionalLong findValidatedRevision(long factHash) {
+    return leader.repairs.findValidatedRevision(factHash);
   }
 
   @Override

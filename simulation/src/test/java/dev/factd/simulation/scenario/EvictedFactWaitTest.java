@@ -104,6 +104,36 @@ class EvictedFactWaitTest {
     }
   }
 
+  @SeededTest
+  void waitCoversEvictedReadersOfAnInputThatNeededAnUndefinedFact(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      assertWaitCoversReadersAfterADefinition(context);
+    }
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(seed, 2)) {
+      assertWaitCoversReadersAfterADefinition(context);
+    }
+  }
+
+  private static void assertWaitCoversReadersAfterADefinition(TestCluster context) {
+    String fee = context.findKey("fee", 1);
+    String cost = context.findKey("cost", 1);
+    List<Key> inputs = new ArrayList<>();
+    IntStream.range(0, 300).forEach(index -> inputs.add(Key.ofEvidence("rate" + index)));
+    inputs.add(Key.ofFact(fee));
+    context.defineFact(cost, inputs.toArray(Key[]::new));
+    context.startWorker();
+    List<String> keys = defineQuotes(context, TestCluster.createProgram(10, 1, Key.ofFact(cost)));
+    context.runFor(2_000);
+    setHeapBytes(context, HEAP_BYTES);
+    long revision = context.putEvidence("rate0", 2).getRevision();
+    assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
+    fillTaskLimit(context);
+
+    context.defineFact(fee);
+
+    assertThat(finishWaitAndListUnrepairedKeys(context, revision, keys)).isEmpty();
+  }
+
   @Test
   void waitCoversEvictedReadersOfAnInputWithoutALocalReplica() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
@@ -147,10 +177,7 @@ class EvictedFactWaitTest {
     long revision = context.putEvidence("fee0", 2).getRevision();
     assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
     // Free room, or a new stream of the readers' worker, would start their retry at once.
-    for (int index = 0; index < MAX_TASK_COUNT; index++) {
-      context.defineFact(
-          context.findKey("score/" + index + "/", 0), new Program("missing", List.of(), 10, 0));
-    }
+    fillTaskLimit(context);
     new Worker(
         context.cluster,
         context.catalog,
@@ -163,6 +190,18 @@ class EvictedFactWaitTest {
             false,
             true,
             false));
+    return finishWaitAndListUnrepairedKeys(context, revision, keys);
+  }
+
+  private static void fillTaskLimit(TestCluster context) {
+    for (int index = 0; index < MAX_TASK_COUNT; index++) {
+      context.defineFact(
+          context.findKey("score/" + index + "/", 0), new Program("missing", List.of(), 10, 0));
+    }
+  }
+
+  private static List<String> finishWaitAndListUnrepairedKeys(
+      TestCluster context, long revision, List<String> keys) {
     assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isTrue();
     context.runFor(100);
     return keys.stream()
