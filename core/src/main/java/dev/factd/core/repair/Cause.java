@@ -1,7 +1,6 @@
 package dev.factd.core.repair;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.concurrent.TimeUnit;
 
 /** A changed key, and the repairs that it has caused in one shard. */
@@ -18,7 +17,7 @@ final class Cause {
   final long keyHash;
 
   /** The causes of tasks that depend on this key too. */
-  final Set<Cause> linkedCauses = new LinkedHashSet<>(0);
+  final ReferenceLinkedOpenHashSet<Cause> linkedCauses = new ReferenceLinkedOpenHashSet<>(0);
 
   long version;
   long changedNanos;
@@ -45,12 +44,6 @@ final class Cause {
     version = newVersion;
     changedNanos = now;
     hasDeadline = false;
-  }
-
-  /** Whether a repair that depends on the key is making progress. */
-  boolean isActive() {
-    linkedCauses.removeIf(linked -> linked.activeCount == 0);
-    return activeCount > 0 || !linkedCauses.isEmpty();
   }
 
   /** The root leader will publish the key's next change at {@code nanos}. */

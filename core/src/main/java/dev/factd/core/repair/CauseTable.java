@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The keys that have recently caused repairs. It reports their progress to the root leader. */
 final class CauseTable {
@@ -20,16 +22,24 @@ final class CauseTable {
   /** Most repairs of a single change end within this time, and need no report. */
   private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+  /** A link takes under 50 bytes, but a report may visit all of them. */
+  private static final int TASKS_PER_LINK = 4;
+
   private final LeaderTerm term;
+  private final LongSupplier taskShare;
   // In order of expiryNanos.
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
   private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
   private long longHoldEndNanos;
   private int usedCauseCount;
+  // The total size of all linkedCauses. Invariant: a cause that has a link is in activeCauses.
+  private long linkCount;
 
-  CauseTable(LeaderTerm term) {
+  /** {@code taskShare} supplies the shard's share of the node's limit of tasks. */
+  CauseTable(LeaderTerm term, LongSupplier taskShare) {
     this.term = term;
+    this.taskShare = taskShare;
     this.longHoldEndNanos = term.loop().getNanoTime();
   }
 
@@ -68,10 +78,25 @@ final class CauseTable {
     cause.activeCount += delta;
   }
 
-  /** Notes that a dependent of {@code cause} has a task of {@code other}. */
+  /**
+   * Notes that a dependent of {@code cause} has a task of {@code other}. At the limit of links, a
+   * cause gets only its first link, so the hold of its key may end before all its repairs do.
+   */
   void linkCauses(Cause cause, Cause other) {
-    if (!cause.equals(other) && cause.linkedCauses.add(other)) {
+    boolean canLink =
+        linkCount < taskShare.getAsLong() / TASKS_PER_LINK
+            || (cause.linkedCauses.isEmpty() && other.activeCount > 0);
+    if (canLink && !cause.equals(other) && cause.linkedCauses.add(other)) {
+      linkCount++;
       activeCauses.addFirst(cause);
+    }
+  }
+
+  private void removeLinks(Cause cause, Predicate<Cause> filter) {
+    int previousCount = cause.linkedCauses.size();
+    if (cause.linkedCauses.removeIf(filter)) {
+      linkCount -= previousCount - cause.linkedCauses.size();
+      cause.linkedCauses.trim();
     }
   }
 
@@ -102,6 +127,7 @@ final class CauseTable {
         causes.put(cause.keyHash, cause);
       } else if (activeCauses.size() > MAX_REPORTED_COUNT) {
         activeCauses.remove(cause);
+        removeLinks(cause, _ -> true);
       }
     }
   }
@@ -112,7 +138,8 @@ final class CauseTable {
     Iterator<Cause> iterator = activeCauses.iterator();
     while (iterator.hasNext() && report.getRunningKeyHashesCount() < MAX_REPORTED_COUNT) {
       Cause cause = iterator.next();
-      if (!cause.isActive()) {
+      removeLinks(cause, linked -> linked.activeCount == 0);
+      if (cause.activeCount == 0 && cause.linkedCauses.isEmpty()) {
         iterator.remove();
       } else if (cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS) {
         report.addRunningKeyHashes(cause.keyHash);

@@ -74,7 +74,7 @@ public final class ShardRepairs {
     Callbacks callbacks = new Callbacks();
     HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
     index = new DependencyIndex(term);
-    causes = new CauseTable(term);
+    causes = new CauseTable(term, budgets::getTaskShare);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
     runs = new RunHistory(term, index, host.getMemoryAdmission());
     tasks =
