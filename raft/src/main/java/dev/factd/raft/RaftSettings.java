@@ -14,13 +14,15 @@ import java.util.function.BooleanSupplier;
  * @param snapshotBytesPerSecond the rate at which this node downloads snapshots
  * @param isDiskFull fault injection: writes fail while it returns true
  * @param override applies to the replicas that the node has at its start
+ * @param heapBytes the maximum heap, which determines the size of append requests
  */
 public record RaftSettings(
     long minimumSnapshotLogBytes,
     long compactionIntervalMillis,
     long snapshotBytesPerSecond,
     BooleanSupplier isDiskFull,
-    RecoveryOverride override) {
+    RecoveryOverride override,
+    long heapBytes) {
   private static final long MIN_BYTES = 1024;
 
   public RaftSettings {
@@ -36,22 +38,22 @@ public record RaftSettings(
   }
 
   public static RaftSettings createDefault() {
-    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, RecoveryOverride.NONE);
+    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, RecoveryOverride.NONE, Runtime.getRuntime().maxMemory());
   }
 
   public RaftSettings withMinimumSnapshotLogBytes(long bytes) {
     return new RaftSettings(
-        bytes, compactionIntervalMillis, snapshotBytesPerSecond, isDiskFull, override);
+        bytes, compactionIntervalMillis, snapshotBytesPerSecond, isDiskFull, override, heapBytes);
   }
 
   RaftSettings withCompactionIntervalMillis(long millis) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, millis, snapshotBytesPerSecond, isDiskFull, override);
+        minimumSnapshotLogBytes, millis, snapshotBytesPerSecond, isDiskFull, override, heapBytes);
   }
 
   public RaftSettings withSnapshotBytesPerSecond(long rate) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, compactionIntervalMillis, rate, isDiskFull, override);
+        minimumSnapshotLogBytes, compactionIntervalMillis, rate, isDiskFull, override, heapBytes);
   }
 
   public RaftSettings withDiskFull(BooleanSupplier isFull) {
@@ -60,7 +62,7 @@ public record RaftSettings(
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isFull,
-        override);
+        override, heapBytes);
   }
 
   public RaftSettings withOverride(RecoveryOverride newOverride) {
@@ -69,7 +71,12 @@ public record RaftSettings(
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isDiskFull,
-        newOverride);
+        newOverride, heapBytes);
+  }
+
+  RaftSettings withHeapBytes(long bytes) {
+    return new RaftSettings(
+        minimumSnapshotLogBytes, compactionIntervalMillis, snapshotBytesPerSecond, isDiskFull, override, bytes);
   }
 
   /** The log shrinks by whole segments, so a segment is smaller than a snapshot interval. */

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.factd.consensus.BatchLimit;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
@@ -289,7 +290,7 @@ final class Replica {
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setMaxElectionDelayMs(500);
     raftOptions.setElectionHeartbeatFactor(ElectionTrigger.HEARTBEATS_PER_TIMEOUT);
-    raftOptions.setMaxBodySize(1 << 20);
+    raftOptions.setMaxBodySize(BatchLimit.selectBytes(context.settings().heapBytes()));
     raftOptions.setMaxAppendBufferSize(4 << 20);
     raftOptions.setMaxReplicatorInflightMsgs(FollowerBatcher.MAX_REQUEST_COUNT);
     raftOptions.setDisruptorBufferSize(2048);

@@ -8,8 +8,11 @@ import dev.factd.consensus.Members;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member answers heartbeats and probes, but gets no entries. */
 class LaggingMemberTest {
@@ -34,6 +37,33 @@ class LaggingMemberTest {
       cluster.changeMembers(target);
       cluster.waitForConvergence();
       assertThat(cluster.getState(3).getValues()).hasSize(10);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, 5", "2048, 53"})
+  void requestsOfACatchUpAreSmallerOnASmallHeap(long heapMib, int expectedEntryCount)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.settings = cluster.settings.withHeapBytes(heapMib << 20);
+      LongAccumulator maxRequestBytes = new LongAccumulator(Math::max, 0);
+      cluster.frameInterceptor =
+          frame -> {
+            if (frame.getMessage() instanceof AppendEntriesRequest request) {
+              maxRequestBytes.accumulate(request.getData().size());
+            }
+            frame.deliver();
+          };
+      cluster.startVoters();
+      cluster.commitValues(1, 20_000);
+      cluster.waitForConvergence();
+      cluster.crashNodes(2);
+      cluster.commitValues(60, 20_000);
+
+      cluster.startNodes(2);
+
+      cluster.waitForConvergence();
+      assertThat(maxRequestBytes.get()).isEqualTo(expectedEntryCount * 20_000L);
     }
   }
 

@@ -38,9 +38,11 @@ public final class LeaderLog {
 
     /** Returns the size of the unapplied entries at which the log is full. */
     long getMaxBytesInFlight();
+
+    /** Returns the size at which an entry takes no further operation. */
+    int getMaxEntryBytes();
   }
 
-  private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
   // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
@@ -217,7 +219,7 @@ public final class LeaderLog {
 
   /** Returns the entry that takes the next operation, and arranges for it to be appended. */
   public ShardEntry openEntry() {
-    if (entry.getLength() + notices.getByteCount() >= MAX_ENTRY_BYTES) {
+    if (entry.getLength() + notices.getByteCount() >= listener.getMaxEntryBytes()) {
       flushEntry();
     }
     if (entry.getLength() == 0) {

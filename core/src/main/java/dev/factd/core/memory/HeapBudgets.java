@@ -1,6 +1,7 @@
 package dev.factd.core.memory;
 
 import com.google.common.primitives.Ints;
+import dev.factd.consensus.BatchLimit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -86,6 +87,11 @@ public final class HeapBudgets {
    */
   public int weighCacheEntry(int byteCount) {
     return Ints.saturatedCast(byteCount * MAX_CACHE_BYTES / getMaxCacheBytes());
+  }
+
+  /** Returns the size at which an entry of a shard's log takes no further operation. */
+  public int getMaxEntryBytes() {
+    return BatchLimit.selectBytes(heapBytes);
   }
 
   /** Returns the bytes of recent root entries that a node retains for its peers. */

@@ -230,6 +230,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     return replica.host.getMemoryAdmission().getMaxLogBytes();
   }
 
+  @Override
+  public int getMaxEntryBytes() {
+    return replica.host.getMemoryAdmission().getBudgets().getMaxEntryBytes();
+  }
+
   public ShardRepairs getRepairs() {
     return repairs;
   }

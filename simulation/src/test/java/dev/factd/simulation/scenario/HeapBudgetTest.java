@@ -20,6 +20,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Job;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
@@ -328,6 +330,30 @@ class HeapBudgetTest {
           .isLessThan(quoteCount / 4);
       context.runFor(2_000);
       assertThat(keys).allMatch(key -> context.collectNotices(key).getLast().getIsWithdrawn());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, 8", "2048, 1"})
+  void largeResultsShareALogEntryOnlyOnALargeHeap(long heapMib, int expectedEntryCount) {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, heapMib << 20);
+      List<String> keys = defineQuotes(context, 8);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      List<Job> jobs = Stream.generate(worker::takeJob).limit(keys.size()).toList();
+      Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
+      long firstIndex = leader.getLastPosition().index();
+
+      // The barrier outlasts the arrival of all results.
+      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER));
+      List<CompletableFuture<Outcome>> outcomes =
+          jobs.stream().map(job -> worker.sendResult(createLargeResult(job))).toList();
+      context.runFor(20);
+      context.network.releaseMessages();
+      outcomes.forEach(context::waitFor);
+
+      assertThat(leader.getLastPosition().index() - firstIndex).isEqualTo(expectedEntryCount);
+      assertThat(outcomes).map(CompletableFuture::join).containsOnly(Outcome.OUTCOME_ACCEPTED);
     }
   }
 
