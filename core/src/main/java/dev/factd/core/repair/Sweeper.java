@@ -126,15 +126,20 @@ final class Sweeper {
   }
 
   private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, Runnable onDone) {
-    for (int count = 0; count < STEP_SIZE && !hashes.isEmpty(); count++) {
+    // A mark logs the whole record, with its value.
+    long remainingBytes = host.getMemoryAdmission().getMaxLogBytes();
+    for (int count = 0; count < STEP_SIZE && remainingBytes > 0 && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
       Task task = tasks.get(hash);
       if (task != null) {
         tasks.dropStaleAttempt(task);
       }
       FactRecord record = term.log().getLatest(hash);
-      if (record != null && markRecord(record, tombstones) && task != null) {
-        task.record = null;
+      if (record != null && markRecord(record, tombstones)) {
+        remainingBytes -= record.getBytes().length;
+        if (task != null) {
+          task.record = null;
+        }
       }
     }
     if (hashes.isEmpty()) {

@@ -25,6 +25,7 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -330,6 +331,34 @@ class HeapBudgetTest {
           .isLessThan(quoteCount / 4);
       context.runFor(2_000);
       assertThat(keys).allMatch(key -> context.collectNotices(key).getLast().getIsWithdrawn());
+    }
+  }
+
+  /** Each marked record fills an entry, and the log may have 2 MiB of unapplied entries. */
+  @Test
+  void sweepMarksLargeFactsInStepsThatFitTheLog() {
+    try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
+      context.putEvidence("rate", 1);
+      List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+      worker.close();
+      setHeapBytes(context, 64 << 20);
+      Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
+      long firstIndex = leader.getLastPosition().index();
+      LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
+
+      context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+      context.waitUntil(
+          () -> {
+            maxUnappliedCount.accumulate(
+                leader.getLastPosition().index() - leader.getAppliedIndex());
+            return leader.getAppliedIndex() > firstIndex + keys.size();
+          });
+
+      assertThat(maxUnappliedCount.get()).isEqualTo(Math.ceilDiv(2 << 20, VALUE_BYTES));
+      context.runFor(3_000);
+      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_STALE);
     }
   }
 
