@@ -38,7 +38,13 @@ public record RaftSettings(
   }
 
   public static RaftSettings createDefault() {
-    return new RaftSettings(64 << 20, 5_000, 200 << 20, () -> false, RecoveryOverride.NONE, Runtime.getRuntime().maxMemory());
+    return new RaftSettings(
+        64 << 20,
+        5_000,
+        200 << 20,
+        () -> false,
+        RecoveryOverride.NONE,
+        Runtime.getRuntime().maxMemory());
   }
 
   public RaftSettings withMinimumSnapshotLogBytes(long bytes) {
@@ -62,7 +68,8 @@ public record RaftSettings(
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isFull,
-        override, heapBytes);
+        override,
+        heapBytes);
   }
 
   public RaftSettings withOverride(RecoveryOverride newOverride) {
@@ -71,12 +78,18 @@ public record RaftSettings(
         compactionIntervalMillis,
         snapshotBytesPerSecond,
         isDiskFull,
-        newOverride, heapBytes);
+        newOverride,
+        heapBytes);
   }
 
   RaftSettings withHeapBytes(long bytes) {
     return new RaftSettings(
-        minimumSnapshotLogBytes, compactionIntervalMillis, snapshotBytesPerSecond, isDiskFull, override, bytes);
+        minimumSnapshotLogBytes,
+        compactionIntervalMillis,
+        snapshotBytesPerSecond,
+        isDiskFull,
+        override,
+        bytes);
   }
 
   /** The log shrinks by whole segments, so a segment is smaller than a snapshot interval. */

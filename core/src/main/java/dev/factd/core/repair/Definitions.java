@@ -111,8 +111,13 @@ public final class Definitions {
     DefineResponse.Builder response = DefineResponse.newBuilder();
     for (String key : query.getKeysList()) {
       long hash = KeyHash.of(KeyHash.FACT, key);
-      applyDefinitionChange(hash);
       FactRecord record = term.log().getLatest(hash);
+      // No root row gives this record another key. StaleFinder logs the row once the log has room.
+      if (term.log().isFull() && record != null && record.getKeyText().equals(key)) {
+        continue;
+      }
+      applyDefinitionChange(hash);
+      record = term.log().getLatest(hash);
       if (record != null && !record.getKeyText().equals(key)) {
         response.addConflictingKeys(key);
       }

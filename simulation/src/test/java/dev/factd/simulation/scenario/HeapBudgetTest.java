@@ -26,6 +26,7 @@ import dev.factd.simulation.model.Program;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -334,9 +335,27 @@ class HeapBudgetTest {
     }
   }
 
-  /** Each marked record fills an entry, and the log may have 2 MiB of unapplied entries. */
   @Test
   void sweepMarksLargeFactsInStepsThatFitTheLog() {
+    assertRewritesFitTheLog(
+        (context, _) -> context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build()));
+  }
+
+  @Test
+  void largeFactsAreRedefinedInStepsThatFitTheLog() {
+    assertRewritesFitTheLog(
+        (context, keys) -> {
+          WriteRequest.Builder request = WriteRequest.newBuilder();
+          for (String key : keys) {
+            request.addChangesBuilder().setRedefineFact(context.catalog.getInitialDefinition(key));
+          }
+          var _ = context.getApi(0).write(context.writer.assignWriteId(request));
+        });
+  }
+
+  /** Each record fills an entry, and the log may have 2 MiB of unapplied entries. */
+  private static void assertRewritesFitTheLog(
+      BiConsumer<TestCluster, List<String>> rewriteStarter) {
     try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
       context.putEvidence("rate", 1);
       List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
@@ -348,12 +367,12 @@ class HeapBudgetTest {
       long firstIndex = leader.getLastPosition().index();
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
 
-      context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+      rewriteStarter.accept(context, keys);
       context.waitUntil(
           () -> {
             maxUnappliedCount.accumulate(
                 leader.getLastPosition().index() - leader.getAppliedIndex());
-            return leader.getAppliedIndex() > firstIndex + keys.size();
+            return leader.getAppliedIndex() >= firstIndex + keys.size();
           });
 
       assertThat(maxUnappliedCount.get()).isEqualTo(Math.ceilDiv(2 << 20, VALUE_BYTES));

@@ -205,7 +205,12 @@ public final class StaleFinder {
         if (!job.candidateTags.isEmpty()) {
           budget -= checkCandidates(job) - 1;
         } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
-          beginChange(job, job.changedHashes.getLong(job.nextChange++));
+          long keyHash = job.changedHashes.getLong(job.nextChange++);
+          beginChange(job, keyHash);
+          // A redefinition logs the whole record, with its value.
+          if (term.log().isPending(keyHash) && term.log().isFull()) {
+            budget = 0;
+          }
         } else {
           budget--;
           break;
