@@ -13,6 +13,6 @@ A task that has waited once stays, so a function with many consecutive reads sti
 
 **Cost.** Past the limit, the runs of ended tasks are repeated. While such facts have no value, every wait covers them, and a listing of dependents cannot tell.
 
-**Left.** A task that another one waits for never ends in this way. Its request has reserved four of its ten units.
+**Left.** A task that another one waits for never ends in this way. Its request has reserved four of its ten units. Such readers, or the reserves of many functions, can still fill the highest level, and stop other repairs until the input returns.
 
 **Tests.** `SlowInputLimitTest`.

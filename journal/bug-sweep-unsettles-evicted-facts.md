@@ -8,6 +8,8 @@
 
 **Fix.** A sweep makes the keys unknown, not changed. As for other unknown keys, a failure counts if it is from the wait's first revision or later.
 
-**Cost.** A wait that begins later still lasts until the next retry. If a key of the run is deleted during a wait, and swept before the fact has run again, that wait counts the fact as FAILED, which it was during the wait.
+**Cost.** A wait that begins later still lasts until the next retry. A sweep reads each stale record once more.
 
-**Test.** `EvictedFactWaitTest.sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed`.
+**Regression.** A second tester (a model) deleted the bad input itself. After the sweep, a wait counted the facts that had not run again as FAILED. A sweep now clears the logged failure of each fact whose run has a changed key.
+
+**Tests.** In `EvictedFactWaitTest`: `sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed` and `sweepOfADeletedInputDoesNotMakeEvictedFactsFailedAgain`.

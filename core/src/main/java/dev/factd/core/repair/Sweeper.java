@@ -134,6 +134,9 @@ final class Sweeper {
       if (task != null) {
         tasks.dropStaleAttempt(task);
       }
+      if (clearOutdatedStatus(hash) && task != null) {
+        task.record = null;
+      }
       FactRecord record = term.log().getLatest(hash);
       if (record != null && markRecord(record, tombstones)) {
         remainingBytes -= record.getBytes().length;
@@ -151,6 +154,26 @@ final class Sweeper {
 
   private void queueStep(Runnable step) {
     term.log().afterApplied(() -> term.loop().execute(step), () -> {});
+  }
+
+  /**
+   * Ends the logged status of an evicted task if a key of its run has changed, since the sweep may
+   * drop that key's row. Returns whether it wrote the record.
+   */
+  private boolean clearOutdatedStatus(long hash) {
+    FactRecord record = term.log().getLatest(hash);
+    if (record == null) {
+      return false;
+    }
+    FactAnnotations annotations = record.getAnnotations();
+    long settledRevision = annotations.getSettledRevision();
+    if (settledRevision == 0
+        || annotations.getRunKeys().getHashesList().stream()
+            .noneMatch(keyHash -> term.evidence().getVersion(keyHash) > settledRevision)) {
+      return false;
+    }
+    term.log().writeAnnotations(record, annotations.toBuilder().clearSettledRevision().build());
+    return true;
   }
 
   /** Returns whether it wrote the record. The first tombstone is kept for explanations. */

@@ -13,6 +13,7 @@ import dev.factd.protocol.RepairProgress;
 import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Network;
 import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +31,7 @@ class EvictedFactWaitTest {
 
   @SeededTest
   void sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed(long seed) {
-    try (TestCluster context =
-        new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100)) {
+    try (TestCluster context = startWithFrequentSweeps(seed)) {
       List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
       List<String> keys = defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
       context.defineFact("cost", new Program(COST_FUNCTION, steps, 10, 0));
@@ -45,6 +45,70 @@ class EvictedFactWaitTest {
 
       assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(keys.size());
       assertThat(context.getStatus(TestCluster.SHARD_LEADER).getTombstoneCount()).isZero();
+    }
+  }
+
+  @SeededTest
+  void sweepOfADeletedInputDoesNotMakeEvictedFactsFailedAgain(long seed) {
+    try (TestCluster context = startWithFrequentSweeps(seed)) {
+      long revision = failQuotes(context);
+      context.functionVersions.put(FUNCTION, 2);
+      context.runFor(500);
+
+      context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+
+      assertThat(waitForRepairs(context, revision, 3_000).getStaleCount())
+          .isEqualTo(MAX_TASK_COUNT);
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getTombstoneCount()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a sweep, a key without a row may have been deleted",
+      withExceptions = OpenBugException.class)
+  void sweepOfAnUnrelatedTombstoneDoesNotDelayALaterWait() {
+    try (TestCluster context = startWithFrequentSweeps(1)) {
+      long revision = failQuotes(context);
+      context.putEvidence("other", 1);
+      context.writeChange(Change.newBuilder().setDeleteEvidence("other").build());
+      context.runFor(3_000);
+
+      RepairProgress progress = waitForRepairs(context, revision, 5_000);
+
+      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    }
+  }
+
+  private static TestCluster startWithFrequentSweeps(long seed) {
+    return new TestCluster(seed, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, 100);
+  }
+
+  /** Returns the revision of the write through which the quotes have failed. */
+  private static long failQuotes(TestCluster context) {
+    List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
+    defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
+    context.startWorker();
+    setHeapBytes(context, HEAP_BYTES);
+    long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
+    assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(MAX_TASK_COUNT);
+    return revision;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A lagging local replica hides the commit of an evicted fact's input",
+      withExceptions = OpenBugException.class)
+  void waitCoversEvictedReadersOfAnInputWhoseLocalReplicaLags() {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
+
+      List<String> keys =
+          listUnrepairedReadersAfterAWait(
+              context,
+              TestCluster.matchNode(TestCluster.SHARD_LEADER, TestCluster.SHARD_GROUP + 1));
+
+      assertBugIsFixed(() -> assertThat(keys).isEmpty());
     }
   }
 
@@ -100,7 +164,7 @@ class EvictedFactWaitTest {
   @SeededTest
   void waitCoversEvictedReadersOnceTheirInputHasCommitted(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
-      assertThat(listUnrepairedReadersAfterAWait(context)).isEmpty();
+      assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
     }
   }
 
@@ -137,7 +201,7 @@ class EvictedFactWaitTest {
   @Test
   void waitCoversEvictedReadersOfAnInputWithoutALocalReplica() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
-      assertThat(listUnrepairedReadersAfterAWait(context)).isEmpty();
+      assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
     }
   }
 
@@ -172,12 +236,14 @@ class EvictedFactWaitTest {
   }
 
   /** The cost's worker returns during the wait, after the readers' first retry. */
-  private static List<String> listUnrepairedReadersAfterAWait(TestCluster context) {
+  private static List<String> listUnrepairedReadersAfterAWait(
+      TestCluster context, Network.Filter droppedMessages) {
     List<String> keys = evictReadersOfBlockedCost(context);
     long revision = context.putEvidence("fee0", 2).getRevision();
     assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
     // Free room, or a new stream of the readers' worker, would start their retry at once.
     fillTaskLimit(context);
+    context.network.dropMessages(droppedMessages);
     new Worker(
         context.cluster,
         context.catalog,

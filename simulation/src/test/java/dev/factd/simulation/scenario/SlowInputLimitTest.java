@@ -8,15 +8,18 @@ import static dev.factd.simulation.scenario.Inspections.listKeys;
 import static dev.factd.simulation.scenario.Inspections.selectDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.protocol.ResultKind;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Many runs ask for an input whose repair is slow. Their tasks fit into the limit only until then.
@@ -59,6 +62,31 @@ class SlowInputLimitTest {
       assertThat(context.collectNotices("fee")).hasSize(2);
       assertThat(context.waitFor(context.startLookup(0, "tax", 1_000)).getStatus())
           .isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reserves of many functions together fill the highest level",
+      withExceptions = OpenBugException.class)
+  void readersOfManyFunctionsLeaveRoomForAnotherFunction() {
+    try (TestCluster context = startCluster(1)) {
+      startModelWorker(context);
+      context.defineFact(
+          "fee", new Program("fee", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0));
+      IntStream.range(0, 25).forEach(index -> context.functionVersions.put("quote" + index, 1));
+      context.putEvidence("mode", 1);
+      context.runFor(1_000);
+      for (int index = 0; index < READER_COUNT; index++) {
+        context.defineFact(
+            "quote/" + index, new Program("quote" + index % 25, READER_STEPS, 1_000, 0));
+      }
+      context.runFor(1_000);
+
+      context.putEvidence("vat", 1);
+
+      int noticeCount = context.collectNotices("fee").size();
+      assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(2));
     }
   }
 
