@@ -16,4 +16,4 @@
 
 **Still open.** The search visits every dependent once for each changed key, here 40 million times, and a wait for a later write lasts until it ends. In those runs, on a loaded machine, that took 21 s, 50 s and over 60 s, when the last of these runs was stopped.
 
-**Test.** `CauseTableTest`.
+**Tests.** `CauseTableTest`. `SharedKeyWaitTest` shows the delayed wait, and is expected to fail.
