@@ -8,3 +8,4 @@ These are the large simulation runs on late builds, whose seeds include recoveri
 | With that fix, and [that of the epoch](bug-unstable-epoch.md) | 25,000 from 91,030,001 | [An alternating cycle](bug-cycle-alternates-for-ever.md): 91041724 |
 | With the fix of the cycle | 20,000 from 91,055,001 | A stall of the simulated Raft, whose empty log lacked the members: 91069854 |
 | `c717d2de`, with that corrected and the last fix of the epoch | 15,000 from 91,075,001 | None |
+| `49457a54`, with the compact write history | 10,000 from 92,000,001 | None |

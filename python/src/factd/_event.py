@@ -1,7 +1,12 @@
 """An event that the main thread may set and wait for."""
 
+import math
 import threading
+import time
 from contextlib import suppress
+
+# A signal that another thread has received does not wake the main thread.
+_SIGNAL_CHECK_INTERVAL_S = 0.1
 
 
 class SignalSafeEvent:
@@ -28,10 +33,17 @@ class SignalSafeEvent:
         self._is_set = False
 
     def wait(self, timeout_s: float | None = None) -> bool:
+        deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
         waiter = threading.Lock()
         waiter.acquire()
         try:
             self._waiters.add(waiter)
-            return self._is_set or waiter.acquire(timeout=-1 if timeout_s is None else max(0, timeout_s))
+            while not self._is_set:
+                remaining_s = deadline - time.monotonic()
+                if remaining_s <= 0:
+                    return False
+                if waiter.acquire(timeout=min(remaining_s, _SIGNAL_CHECK_INTERVAL_S)):
+                    break
+            return True
         finally:
             self._waiters.discard(waiter)

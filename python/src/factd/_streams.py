@@ -162,12 +162,14 @@ class StreamSet:
 
     def close(self) -> None:
         """Deliver the queued requests, and end the streams."""
+        self._closed.set()
+        # No stream opens after this block. A call inside it could run a signal handler that closes again.
         with self._lock:
-            self._closed.set()
-        for stream in self._streams.values():
+            streams = self._streams
+        for stream in streams.values():
             stream.finish_requests()
         deadline = time.monotonic() + _CLOSE_TIMEOUT_S
-        for stream in self._streams.values():
+        for stream in streams.values():
             stream.ended.wait(deadline - time.monotonic())
             stream.cancel()
 

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 
 from factd._cluster import Cluster
+from factd._event import SignalSafeEvent
 from factd._limits import clamp_timeout
 from factd._service import Service, Termination
 from factd._shards import list_split_shards
@@ -36,6 +37,7 @@ class NoticeConsumer(Service):
         self._close_timeout_s = clamp_timeout(cluster.options.timeout_s)
         self._receiver = _Receiver(subscription, self._termination)
         self._streams = StreamSet(cluster, "Consume", self._receiver, to_every_node=True)
+        self._thread_ended = SignalSafeEvent()
         self._thread = threading.Thread(target=self._handle_batches, name="factd-consumer", daemon=True)
         self._thread.start()
 
@@ -44,7 +46,7 @@ class NoticeConsumer(Service):
         self._termination.stop_service()
         self._receiver.batches.put(None)
         if threading.current_thread() is not self._thread:
-            self._thread.join(self._close_timeout_s)
+            self._thread_ended.wait(self._close_timeout_s)
             self._streams.close()
 
     def _handle_batches(self) -> None:
@@ -63,6 +65,7 @@ class NoticeConsumer(Service):
         self._streams.close()
         # The client keeps its consumers until it is closed.
         self._receiver.batches = SimpleQueue()
+        self._thread_ended.set()
 
     def _deliver_new_notices(self, batch: NoticeBatch) -> None:
         """A new leader repeats unacknowledged notices, and a deposed one may send them after newer ones."""

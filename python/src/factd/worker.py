@@ -10,10 +10,13 @@ from functools import partial
 
 from factd._cluster import Cluster
 from factd._dispatcher import Dispatcher, Task
+from factd._event import SignalSafeEvent
 from factd._hung_runs import HungRun, HungRuns
 from factd._limits import check_value, clamp_timeout, convert_to_milliseconds
 from factd._service import Service, Termination
+from factd._signals import run_outside_main_thread
 from factd._streams import RateLimitedLog, StreamSet, start_thread
+from factd._watchdog import TICK_S
 from factd.context import FactContext
 from factd.options import ClientOptions
 from factd.v1.work_pb2 import FunctionOffer, Result, ResultKind, WorkerHello
@@ -91,16 +94,17 @@ class Worker(Service):
         self._streams = StreamSet(self._cluster, "Work", self._dispatcher, to_every_node=True)
         self._max_hung_count = slots + _MAX_EXTRA_HUNG_COUNT
         self._hung_runs = HungRuns()
-        self._timer_thread = start_thread("worker-timer", self._run_until_stopped)
+        self._timer_ended = SignalSafeEvent()
+        start_thread("worker-timer", self._run_until_stopped)
         for _ in range(slots):
             self._start_slot()
 
     def close(self) -> None:
         """Return the leases that have not started, and wait up to shutdown_timeout_s for the others."""
-        self._dispatcher.start_draining()
-        self._timer_thread.join(self._shutdown_timeout_s)
+        run_outside_main_thread(self._dispatcher.start_draining, TICK_S)
+        self._timer_ended.wait(self._shutdown_timeout_s)
         self._termination.stop_service()
-        self._timer_thread.join()
+        self._timer_ended.wait()
 
     def _start_slot(self) -> None:
         start_thread("slot", partial(self._stop_on_error, self._run_slot))
@@ -114,10 +118,13 @@ class Worker(Service):
             self._dispatcher.start_draining()
 
     def _run_until_stopped(self) -> None:
-        self._stop_on_error(self._run_timers)
-        self._termination.stop_service()
-        self._streams.close()
-        self._cluster.close()
+        try:
+            self._stop_on_error(self._run_timers)
+            self._termination.stop_service()
+            self._streams.close()
+            self._cluster.close()
+        finally:
+            self._timer_ended.set()
 
     def _run_slot(self) -> None:
         while task := self._dispatcher.take_task():
