@@ -9,7 +9,6 @@ import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
-import dev.factd.core.wire.InputStatus;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -164,7 +163,7 @@ final class InputWaits {
     }
     if (blocker != null) {
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
-      if (hasUndefinedInput(task)) {
+      if (task.hasUndefinedInput()) {
         tasksWithUndefinedInput.add(task);
       } else {
         tasksWithUndefinedInput.remove(task);
@@ -336,11 +335,6 @@ final class InputWaits {
   void skipMissingInputs(Task task) {
     task.waitCount = MAX_WAIT_COUNT;
     tasks.enqueue(task, true);
-  }
-
-  static boolean hasUndefinedInput(Task task) {
-    return task.inputWait != null
-        && task.inputWait.getBlocker().getStatus() == InputStatus.INPUT_STATUS_UNDEFINED;
   }
 
   int countTasksWithUndefinedInput() {

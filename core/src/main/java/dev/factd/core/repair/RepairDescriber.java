@@ -32,7 +32,7 @@ final class RepairDescriber {
       waitsFor.add(blockingSubscription);
     } else if (task.inputWait != null) {
       state =
-          InputWaits.hasUndefinedInput(task)
+          task.hasUndefinedInput()
               ? RepairState.REPAIR_STATE_INPUT_UNDEFINED
               : RepairState.REPAIR_STATE_WAITING_FOR_INPUT;
       for (RequestedInput input : task.inputWait.getInputs()) {

@@ -294,9 +294,7 @@ final class RunHistory {
         && settledRevision >= next.getSettledRevision()) {
       next.setSettledRevision(settledRevision).setBlockerHash(findBlockerHash(task, task.attempt));
       next.setBlockedInputHash(
-          next.getBlockerHash() == 0 || InputWaits.hasUndefinedInput(task)
-              ? 0
-              : getAwaitedInputHash(task));
+          next.getBlockerHash() == 0 || task.hasUndefinedInput() ? 0 : getAwaitedInputHash(task));
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());

@@ -5,6 +5,7 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.wire.InputStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -223,5 +224,10 @@ final class Task implements Repair {
   @Override
   public byte getInputHashBucket() {
     return inputHashBucket;
+  }
+
+  boolean hasUndefinedInput() {
+    return inputWait != null
+        && inputWait.getBlocker().getStatus() == InputStatus.INPUT_STATUS_UNDEFINED;
   }
 }
