@@ -16,3 +16,5 @@ The same script then passed in two of two runs. So did 500 seeds of a build whos
 **Cost.** With a full log, the write returns before the shard has logged each redefinition. The root log has them, and a lookup applies the root row first.
 
 **Left.** A new leader's scan logs the redefinitions of up to 256 root rows in one step, whatever their size.
+An independent tester (a model) exhausted a new leader's 512 MiB just after a redefinition of 240 values of 1 MB.
+Two simulated elections stayed within the limit, so that cause is unconfirmed, and there is no test.
