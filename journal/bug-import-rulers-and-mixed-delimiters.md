@@ -14,6 +14,6 @@ An unedited export is exempt from both checks.
 
 **Cost.** A correct file whose keys with a semicolon all look like `b;2,5` needs the option. `b;Oak, brown` is still the key `b;Oak`, since nothing distinguishes it from one.
 Such a row also disables the check for the others, as an independent tester (a model) showed. Otherwise correct files with keys such as `b;2` and `c;red` would be refused.
-That tester also found units, exponents, U+2212 and Markdown's `:-:`, which the patterns now cover.
+That tester also found units, exponents, U+2212 and Markdown's `:-:`, which the patterns now cover. [A later fix](bug-import-splits-texts-and-merges-rows.md) refuses `b;Oak, brown`.
 
 **Tests.** `AmbiguousFileTest.rulerIsNoRecord` and `refusesARowWithASemicolonAsItsDelimiter`.

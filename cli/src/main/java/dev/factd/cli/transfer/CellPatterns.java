@@ -21,6 +21,8 @@ final class CellPatterns {
   private static final Pattern RULER =
       Pattern.compile(":?([-=_*~\\u2013\\u2014\\u2500\\u2550])\\1++:?|:-:?|-:");
 
+  private static final Pattern MARKDOWN_RULER = Pattern.compile(":?-+:?");
+
   /** The forms of a failed formula's result, whose words depend on the spreadsheet's language. */
   private static final Pattern FORMULA_ERROR =
       Pattern.compile(
@@ -53,6 +55,10 @@ final class CellPatterns {
 
   static boolean isRuler(String text) {
     return RULER.matcher(PADDING.trimFrom(text)).matches();
+  }
+
+  static boolean isMarkdownRuler(String text) {
+    return MARKDOWN_RULER.matcher(text).matches();
   }
 
   static boolean isFormulaError(String text) {

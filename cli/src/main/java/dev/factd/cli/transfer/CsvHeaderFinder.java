@@ -28,9 +28,14 @@ final class CsvHeaderFinder {
 
   /**
    * {@code names} are normalized. A name may have line breaks, so the header may have several
-   * lines.
+   * lines. {@code isPadded} says that a space follows a delimiter, as in {@code key, value}.
    */
-  record Header(int lineNumber, int endLineNumber, CSVFormat format, List<String> names) {}
+  record Header(
+      int lineNumber, int endLineNumber, CSVFormat format, List<String> names, boolean isPadded) {
+    char getDelimiter() {
+      return format.getDelimiterString().charAt(0);
+    }
+  }
 
   private final List<CSVFormat> formats;
   private final @Nullable Integer requiredLineNumber;
@@ -112,7 +117,11 @@ final class CsvHeaderFinder {
       List<String> names = cells.stream().map(Columns::normalizeName).toList();
       if (hasRequiredColumns.test(names)) {
         checkDistinct(names, lineNumber);
-        return new Header(lineNumber, endLineNumber, format, names);
+        boolean isPadded =
+            text.lines()
+                .limit(1)
+                .anyMatch(line -> line.contains(format.getDelimiterString() + " "));
+        return new Header(lineNumber, endLineNumber, format, names, isPadded);
       }
     }
     return null;

@@ -28,12 +28,17 @@ final class CsvRowReader implements RowReader {
   private final List<String> header;
   private final int headerEndLineNumber;
   private final char delimiter;
+  private final boolean isHeaderPadded;
+  private final String keyColumn;
+  private final MixedDelimiterDetector delimiterDetector;
   private CsvShapeChecker shapeChecker;
+  private long lastHeaderLineNumber;
   private int cellCount;
 
-  /** Reads through the header. */
+  /** Reads through the header. {@code inputCopy} is a second reader of the same file. */
   CsvRowReader(
       TextInput input,
+      TextInput inputCopy,
       InputOptions options,
       RowParser rowParser,
       boolean isExport,
@@ -51,8 +56,12 @@ final class CsvRowReader implements RowReader {
     records = parser.iterator();
     header = found.names();
     headerEndLineNumber = found.endLineNumber();
-    delimiter = found.format().getDelimiterString().charAt(0);
-    shapeChecker = new CsvShapeChecker(header, delimiter, rowParser);
+    delimiter = found.getDelimiter();
+    isHeaderPadded = found.isPadded();
+    lastHeaderLineNumber = headerEndLineNumber;
+    keyColumn = Columns.normalizeName(options.keyColumn);
+    delimiterDetector = new MixedDelimiterDetector(found, inputCopy);
+    shapeChecker = new CsvShapeChecker(header, delimiter, isHeaderPadded, rowParser);
   }
 
   @Override
@@ -82,10 +91,25 @@ final class CsvRowReader implements RowReader {
   }
 
   @Override
-  public void checkShape(Row row) throws BadRowException {
+  public void checkShape(Row row) throws BadRowException, IOException {
     if (!options.allowUnevenRows) {
       shapeChecker.checkCellCount(row.lineNumber(), cellCount);
+      if (!isExport) {
+        delimiterDetector.addRow(row.lineNumber(), row.getCell(keyColumn));
+      }
     }
+  }
+
+  @Override
+  public void checkDelimiters() throws BadRowException {
+    delimiterDetector.checkRows();
+  }
+
+  @Override
+  public boolean isMarkdownRuler(Row row) {
+    return delimiter == '|'
+        && row.lineNumber() == lastHeaderLineNumber + 1
+        && row.cells().values().stream().allMatch(CellPatterns::isMarkdownRuler);
   }
 
   private boolean hasNextRecord(long lineNumber) {
@@ -129,7 +153,8 @@ final class CsvRowReader implements RowReader {
               + lineNumber
               + ": the header repeats with other columns, or in another order. Import each part as a file of its own. If the line is a record, give --allow-header-names.");
     }
-    shapeChecker = new CsvShapeChecker(names, delimiter, rowParser);
+    shapeChecker = new CsvShapeChecker(names, delimiter, isHeaderPadded, rowParser);
+    lastHeaderLineNumber = lineNumber;
     skipListener.onSkippedLine(lineNumber, "it repeats the header");
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,20 @@ final class CsvShapeChecker {
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
   private static final int MIN_KEY_PREFIX_LENGTH = 3;
 
+  /** Matches "tv" and "SKU-1", but not "Springfield", "new york" or "12". */
+  private static final Pattern IDENTIFIER =
+      Pattern.compile("(?!\\p{Lu}\\p{Ll}[-\\p{L}]*+$)(?=.*\\p{L})[\\p{L}\\d][-\\p{L}\\d_/.:]*+");
+
+  private static final Pattern UNPADDED_ROW = Pattern.compile("[^,]*\\p{L},[^,\\h][^,]*");
+
+  /** A quotation mark after such a number can mean inches. A postal code is longer. */
+  private static final Pattern TRAILING_SIZE = Pattern.compile("[\\hx]\\d{1,3}([./]\\d{1,2})?$");
+
   private record CellCount(long lineNumber, int count) {}
 
   private final int headerCellCount;
   private final char delimiter;
+  private final boolean isHeaderPadded;
   // Rows with up to this many cells differ only by optional cells that they omit. A further cell
   // could be the rest of the one before it, as in an unquoted 1,299.00.
   private final int unambiguousWidth;
@@ -25,7 +36,8 @@ final class CsvShapeChecker {
   private final boolean isLastColumnRequired;
   private @Nullable CellCount firstCount;
 
-  CsvShapeChecker(List<String> header, char delimiter, RowParser parser) {
+  CsvShapeChecker(List<String> header, char delimiter, boolean isHeaderPadded, RowParser parser) {
+    this.isHeaderPadded = isHeaderPadded;
     this.delimiter = delimiter;
     headerCellCount = header.size();
     int namedWidth =
@@ -64,23 +76,44 @@ final class CsvShapeChecker {
           && (delimiter == '\t' || countDelimiters(lines.getLast()) == column);
     }
     // Commas are common in a text of several lines, so their counts must fit exactly.
-    return !(cells.size() == 2 && column == 1 && isText(cells.getFirst(), lines))
-        && countDelimiters(lines.getFirst()) == cells.size() - 1 - column
-        && countDelimiters(lines.getLast()) == column;
+    boolean hasRowWidths =
+        countDelimiters(lines.getFirst()) == cells.size() - 1 - column
+            && countDelimiters(lines.getLast()) == column;
+    // An empty first line is the form of two ditto marks.
+    return (cells.size() == 2 && column == 1 && !lines.getFirst().isEmpty())
+        ? hasMergedValues(cells.getFirst(), lines, hasRowWidths)
+        : hasRowWidths;
   }
 
-  /**
-   * Whether a value beside its {@code key} is one text, although its last line may have a comma.
-   */
-  private static boolean isText(String key, List<String> lines) {
-    // An empty first line is the form of two ditto marks.
-    if (lines.getFirst().isEmpty()) {
+  /** In two columns, an address that ends with "Springfield, IL" has the widths of rows too. */
+  private boolean hasMergedValues(String key, List<String> lines, boolean hasRowWidths) {
+    // Whoever has escaped a quotation mark, as in JSON, has quoted the cell on purpose.
+    if (lines.stream().anyMatch(line -> line.contains("\""))) {
       return false;
     }
-    // Whoever has escaped a quotation mark, as in JSON, has quoted the cell on purpose.
-    return lines.stream().anyMatch(line -> line.contains("\""))
-        || (lines.getLast().contains(", ")
-            && Strings.commonPrefix(key, lines.getLast()).length() < MIN_KEY_PREFIX_LENGTH);
+    String lastLine = lines.getLast();
+    boolean endsWithSize = TRAILING_SIZE.matcher(lastLine).find();
+    if (!hasRowWidths) {
+      return endsWithSize && startsWithIdentifier(lastLine);
+    }
+    if (!lastLine.contains(", ")
+        || Strings.commonPrefix(key, lastLine).length() >= MIN_KEY_PREFIX_LENGTH) {
+      return true;
+    }
+    List<String> innerLines = lines.subList(1, lines.size() - 1);
+    if (startsWithIdentifier(lastLine)) {
+      return endsWithSize
+          || isHeaderPadded
+          || innerLines.stream().anyMatch(CsvShapeChecker::startsWithIdentifier);
+    }
+    // Words can be the key of a row if key has that form too.
+    return !IDENTIFIER.matcher(key).matches()
+        && (endsWithSize || innerLines.stream().anyMatch(UNPADDED_ROW.asMatchPredicate()));
+  }
+
+  private static boolean startsWithIdentifier(String line) {
+    int commaIndex = line.indexOf(',');
+    return commaIndex > 0 && IDENTIFIER.matcher(line).region(0, commaIndex).matches();
   }
 
   private int countDelimiters(String text) {

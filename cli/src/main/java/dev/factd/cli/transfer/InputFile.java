@@ -68,12 +68,13 @@ final class InputFile {
     boolean mayBeFromSpreadsheet = format != FileFormat.JSONL && !isExport;
     SpreadsheetRowFilter filter =
         new SpreadsheetRowFilter(options, mayBeFromSpreadsheet, skipListener);
-    MixedDelimiterDetector delimiters = new MixedDelimiterDetector(options, mayBeFromSpreadsheet);
     List<String> errors = new ArrayList<>();
-    try (TextInput input = TextInput.open(file, options.charset)) {
+    try (TextInput input = TextInput.open(file, options.charset);
+        TextInput inputCopy = TextInput.open(file, options.charset)) {
       RowReader rows =
           switch (format) {
-            case CSV, TSV -> new CsvRowReader(input, options, parser, isExport, skipListener);
+            case CSV, TSV ->
+                new CsvRowReader(input, inputCopy, options, parser, isExport, skipListener);
             case JSONL -> new JsonRowReader(input);
           };
       while (errors.size() < MAX_REPORTED_ERROR_COUNT) {
@@ -82,17 +83,16 @@ final class InputFile {
           if (row == null) {
             break;
           }
-          if (filter.shouldImport(row)) {
+          if (filter.shouldImport(row, rows.isMarkdownRuler(row))) {
             ImportRecord record = parser.parseRow(row);
             rows.checkShape(row);
-            delimiters.addRow(row);
             handler.handleRecord(record);
           }
         } catch (BadRowException e) {
           errors.add(e.getMessage());
         }
       }
-      delimiters.checkRows(file);
+      rows.checkDelimiters();
     } catch (SyntaxException | BadRowException e) {
       errors.add(e.getMessage());
     }

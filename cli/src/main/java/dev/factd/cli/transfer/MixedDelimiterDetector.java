@@ -1,85 +1,154 @@
 package dev.factd.cli.transfer;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.regex.Matcher;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds rows such as {@code b;2,5} in a comma-separated file, which has split them inside a number.
- * One key whose semicolon cannot be a delimiter shows that the semicolons of all keys are text.
+ * Finds rows such as {@code b;2,5} or {@code c;Oak, brown}, which the header's delimiter has split
+ * inside the value. One key in which a character cannot be a delimiter shows that it is text in all
+ * keys.
  */
 final class MixedDelimiterDetector {
-  private static final Pattern KEY_AND_NUMBER_START =
-      Pattern.compile("([^;]+);(.*;)?[\\h\\p{Sc}]*[-+\\u2212]?\\d[\\d.\\h]*");
+  private static final Map<Character, String> DELIMITER_NAMES =
+      Map.of(',', "comma", ';', "semicolon", '|', "vertical bar");
+  private static final int MAX_EXCERPT_LENGTH = 60;
+
+  // The parts of a number before and after its comma.
+  private static final Pattern NUMBER_START =
+      Pattern.compile("(.*;)?[\\h\\p{Sc}]*(\\p{Lu}{3}\\h)?[-+\\u2212]?\\d[\\d.\\h]*");
   private static final Pattern NUMBER_END =
-      Pattern.compile("(\\d+|\\d{3}\\.\\d+)(E[-+]\\d+)?(\\h*[%\\p{Sc}]|\\h\\p{L}{1,3})?(;.*)?");
+      Pattern.compile(
+          "(\\d+|\\d{3}\\.\\d+)(E[-+]\\d+)?(\\h*[%\\p{Sc}]|\\h\\p{L}{1,3})?(;.*|[,\\h]*)");
 
-  /** {@code intendedKey} is the key if the semicolon is the delimiter. */
-  private record AmbiguousRow(long lineNumber, String text, String intendedKey) {}
+  // These two patterns match the rest of a line after the other delimiter.
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\\h*+\"[^\"]*+\"\\h*+");
+  private static final Pattern WORD_AND_NUMBER = Pattern.compile("[^\\h,;]*+[,;] ++[-+]?[\\d.,]++");
 
-  private final InputOptions options;
-  private final String keyColumn;
-  private final String valueColumn;
-  private @Nullable AmbiguousRow firstRow;
-  private String lastIntendedKey = "";
-  private boolean isSemicolonText;
+  // This one matches from the last character of the key: red,green or (3,5), but not 3,1.08.
+  private static final Pattern CONTINUED_VALUE =
+      Pattern.compile("\\p{L}[,;] *+\\p{L}|\\d[,;]\\d++(?!\\.\\d)");
 
-  MixedDelimiterDetector(InputOptions options, boolean mayBeFromSpreadsheet) {
-    this.options = options;
-    keyColumn = Columns.normalizeName(options.keyColumn);
-    valueColumn = Columns.normalizeName(options.valueColumn);
-    isSemicolonText = options.allowUnevenRows || !mayBeFromSpreadsheet;
+  /** What a row shows about another delimiter in its key. */
+  private enum Verdict {
+    DELIMITER,
+    TEXT,
+    UNKNOWN
   }
 
-  void addRow(Row row) {
-    String key = row.getCell(keyColumn);
-    if (isSemicolonText || !key.contains(";")) {
-      return;
-    }
-    String value = row.cells().getOrDefault(valueColumn, row.getCell(Columns.FUNCTION));
-    Matcher match = KEY_AND_NUMBER_START.matcher(key);
-    if (!match.matches() || !NUMBER_END.matcher(value).matches() || isDuplicate(match.group(1))) {
-      isSemicolonText = true;
-      return;
-    }
-    lastIntendedKey = match.group(1);
-    if (firstRow == null) {
-      firstRow = new AmbiguousRow(row.lineNumber(), key + "," + value, lastIntendedKey);
+  /** A delimiter other than the header's. */
+  private static final class Candidate {
+    final char delimiter;
+    boolean isText;
+    // The keys of the first and the last row that have this delimiter, if it ends them.
+    String firstKey = "";
+    String lastKey = "";
+    @Nullable BadRowException firstError;
+
+    Candidate(char delimiter) {
+      this.delimiter = delimiter;
     }
   }
 
-  /** Two comparisons suffice for keys such as {@code row;1}, sorted by either part. */
-  private boolean isDuplicate(String intendedKey) {
-    return intendedKey.equals(lastIntendedKey)
-        || (firstRow != null && intendedKey.equals(firstRow.intendedKey));
+  private final CsvHeaderFinder.Header header;
+  private final List<Candidate> candidates;
+  private final TextInput input;
+  private final BufferedReader lines;
+  private String line = "";
+  private long lineNumber;
+
+  /** {@code input} is a second reader of the file, because cells show neither quotes nor spaces. */
+  MixedDelimiterDetector(CsvHeaderFinder.Header header, TextInput input) {
+    this.header = header;
+    this.input = input;
+    lines = new BufferedReader(input);
+    String otherDelimiters =
+        switch (header.getDelimiter()) {
+          case ',' -> ";|";
+          case ';' -> ",|";
+          default -> "";
+        };
+    candidates = otherDelimiters.chars().mapToObj(other -> new Candidate((char) other)).toList();
   }
 
-  /** Call it after the last row of {@code file}. */
-  void checkRows(Path file) throws IOException, BadRowException {
-    // The parsed cells do not show quotes, spaces after the comma, or the delimiter.
-    if (!isSemicolonText
-        && firstRow != null
-        && readLine(file, firstRow.lineNumber).contains(firstRow.text)) {
-      throw new BadRowException(
-          firstRow.lineNumber,
-          "'%s' seems to have a semicolon as its delimiter, but the header has a comma. Use one delimiter in all rows, or give --allow-uneven-rows if the semicolon is part of the key."
-              .formatted(firstRow.text));
-    }
-  }
-
-  private String readLine(Path file, long lineNumber) throws IOException {
-    try (TextInput input = TextInput.open(file, options.charset)) {
-      BufferedReader lines = new BufferedReader(input);
-      String line = "";
-      for (long number = 1; number <= lineNumber; number++) {
-        input.startRow(number);
-        line = Strings.nullToEmpty(lines.readLine());
+  void addRow(long rowLineNumber, String key) throws IOException {
+    for (Candidate candidate : candidates) {
+      int index = key.indexOf(candidate.delimiter);
+      if (candidate.isText || index <= 0) {
+        continue;
       }
-      return line;
+      advanceToLine(rowLineNumber);
+      Verdict verdict = classifyLine(key, index);
+      String shortKey = key.substring(0, index);
+      // Keys cannot repeat. Two comparisons suffice for keys such as row;1, sorted by either part.
+      candidate.isText =
+          verdict == Verdict.TEXT
+              || shortKey.equals(candidate.firstKey)
+              || shortKey.equals(candidate.lastKey);
+      candidate.lastKey = shortKey;
+      if (candidate.firstKey.isEmpty()) {
+        candidate.firstKey = shortKey;
+      }
+      if (verdict == Verdict.DELIMITER && candidate.firstError == null) {
+        candidate.firstError = createException(candidate.delimiter);
+      }
+    }
+  }
+
+  /** Call it after the last row. */
+  void checkRows() throws BadRowException {
+    for (Candidate candidate : candidates) {
+      if (!candidate.isText && candidate.firstError != null) {
+        throw candidate.firstError;
+      }
+    }
+  }
+
+  private Verdict classifyLine(String key, int delimiterIndex) {
+    int keyStart = line.indexOf(key + header.getDelimiter());
+    if (keyStart < 0) {
+      return line.contains('"' + key + '"') ? Verdict.TEXT : Verdict.UNKNOWN;
+    }
+    int keyEnd = keyStart + key.length();
+    String nextCells = line.substring(keyEnd + 1);
+    String value = line.substring(keyStart + delimiterIndex + 1);
+    if (nextCells.stripLeading().startsWith("\"")) {
+      return Verdict.TEXT;
+    }
+    boolean isSplitNumber =
+        header.getDelimiter() == ','
+            && NUMBER_START.matcher(key.substring(delimiterIndex + 1)).matches()
+            && NUMBER_END.matcher(nextCells).matches();
+    if (isSplitNumber || QUOTED_TEXT.matcher(value).matches()) {
+      return Verdict.DELIMITER;
+    }
+    if (nextCells.startsWith(" ") && !header.isPadded()) {
+      return WORD_AND_NUMBER.matcher(value).matches() ? Verdict.UNKNOWN : Verdict.DELIMITER;
+    }
+    return CONTINUED_VALUE.matcher(line).region(keyEnd - 1, line.length()).lookingAt()
+        ? Verdict.UNKNOWN
+        : Verdict.TEXT;
+  }
+
+  private BadRowException createException(char delimiter) {
+    return new BadRowException(
+        lineNumber,
+        "'%1$s' seems to have a %2$s as its delimiter, but the header has a %3$s. Use one delimiter in all rows, or give --allow-uneven-rows if the %2$s is part of the key."
+            .formatted(
+                Ascii.truncate(line, MAX_EXCERPT_LENGTH, "..."),
+                DELIMITER_NAMES.get(delimiter),
+                DELIMITER_NAMES.get(header.getDelimiter())));
+  }
+
+  private void advanceToLine(long targetLineNumber) throws IOException {
+    while (lineNumber < targetLineNumber) {
+      input.startRow(++lineNumber);
+      line = Strings.nullToEmpty(lines.readLine());
     }
   }
 }

@@ -34,9 +34,12 @@ final class SpreadsheetRowFilter {
   }
 
   /** Returns false, and tells the listener, if an option says to skip {@code row}. */
-  boolean shouldImport(Row row) throws BadRowException {
+  boolean shouldImport(Row row, boolean isMarkdownRuler) throws BadRowException {
     return (!mayBeFromSpreadsheet
-            || (checkTotal(row) && checkErrors(row) && checkBlank(row) && checkRuler(row)))
+            || (checkTotal(row)
+                && checkErrors(row)
+                && checkBlank(row)
+                && checkRuler(row, isMarkdownRuler)))
         && checkName(row, keyColumn)
         && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
   }
@@ -66,14 +69,14 @@ final class SpreadsheetRowFilter {
     return true;
   }
 
-  private boolean checkRuler(Row row) throws BadRowException {
+  private boolean checkRuler(Row row, boolean isMarkdownRuler) throws BadRowException {
     String key = row.getCell(keyColumn);
     Collection<String> cells = row.cells().values();
     boolean isRuler =
         CellPatterns.isRuler(key)
             && cells.stream().allMatch(cell -> cell.isEmpty() || CellPatterns.isRuler(cell))
             && cells.stream().anyMatch(cell -> cell.length() >= MIN_RULER_LENGTH);
-    return !isRuler
+    return !(isRuler || isMarkdownRuler)
         || applyAction(
             row, options.totalRows, "--total-rows", "the row of '" + key + "' looks like a ruler");
   }

@@ -1,10 +1,8 @@
 package dev.factd.cli.transfer;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.factd.cli.common.CommandException;
@@ -12,7 +10,6 @@ import dev.factd.cli.common.Definitions;
 import dev.factd.cli.transfer.ImportRecord.EvidenceRow;
 import dev.factd.cli.transfer.SpreadsheetRowFilter.Action;
 import dev.factd.protocol.EvidenceRecord;
-import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -26,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file is either read as its author meant it, or refused with the line and the cause. */
 class AmbiguousFileTest {
@@ -202,6 +198,7 @@ class AmbiguousFileTest {
         "b;1,299.00",
         "b;2,5;new",
         "b;3,50 EUR",
+        "b;EUR 3,50",
         "b;\u22123,5E-03",
         "b;2,5\nc;3,75\nd,4"
       })
@@ -229,14 +226,52 @@ class AmbiguousFileTest {
     assertThat(readEvidence(text)).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The file has the form of one whose keys contain semicolons",
-      withExceptions = OpenBugException.class)
-  void refusesSemicolonRowsBesideOneWhoseTextHasAComma() {
-    Throwable error = catchThrowable(() -> readRecords("key,value\nb;2,5\nc;Oak, brown\n"));
+  @ParameterizedTest
+  @ValueSource(strings = {"Oak, brown", "red,green", "(3,5)", "Oak, 2", "Oak , brown"})
+  void refusesSemicolonRowsBesideOneWhoseTextHasAComma(String value) {
+    assertRefused("key,value\nb;2,5\nc;" + value + "\n", "line 2", "--allow-uneven-rows");
+    assertRefused("key,value\nc;" + value + "\nb;2,5\n", "semicolon", "--allow-uneven-rows");
+  }
 
-    assertBugIsFixed(() -> assertThat(error).isInstanceOf(CommandException.class));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\na,1\nc;Oak, brown",
+        "key,value\na,1\nc;Jan 5, 2024",
+        "key,value\na,1\nc;\"red,7\"",
+        "key,value\na,1\nb|2,5",
+        "key,value\na;x,1\nc|Oak, brown",
+        "key;value\na;1\nc,Oak; brown",
+        "key,function,parameters\na,f,1\nc;f;Oak, brown"
+      })
+  void refusesARowThatIsSplitInsideItsValue(String text) throws IOException {
+    assertRefused(text, "line 3", "as its delimiter", "--allow-uneven-rows");
+    options.allowUnevenRows = true;
+    assertThat(readRecords(text)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\nuser|1,5\nuser|2,7",
+        "key,value\nEUR|USD, 1.08\nGBP|USD, 1.27",
+        "key,value\nen|title,Hello\nde|title,Hallo",
+        "key, value\nen;title, Hello\nde;title, Hallo",
+        "key,value\na,1\nc;Oak, \"brown\"",
+        "key;value\nSmith, Ann;Berlin\n1,2;5"
+      })
+  void storesKeysThatContainAnotherDelimiter(String text) throws IOException {
+    assertThat(readEvidence(text)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"|:-|-:|", "|-|-|", "| -- | -- |", "|-|:---:|"})
+  void shortMarkdownRulerIsNoRecord(String ruler) throws IOException {
+    String header = "| key | value |\n" + ruler + "\n";
+    String text = header + "|a|1|\n" + header + "|-|-|\n";
+    assertRefused(text, "line 2", "line 5", "ruler", "--total-rows");
+    options.totalRows = Action.SKIP;
+    assertThat(readEvidence(text)).containsExactly("a=1", "-=-");
   }
 
   @Test
@@ -261,15 +296,35 @@ class AmbiguousFileTest {
         "line 2: the quoted cell in column 2");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The rows have the form of a text with several lines",
-      withExceptions = OpenBugException.class)
-  void refusesStrayQuotationMarksAroundRowsThatLookLikeAText() {
-    Throwable error =
-        catchThrowable(() -> readRecords("key,value\nlamp,\"Aurora\ntv, Monitor 27\"\n"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\nlamp,\"Aurora\ntv, Monitor 27\"\n",
+        "key,value\nlamp,\"Aurora, red\ntv,Monitor 27\"\n",
+        "key,value\nlamp,\"Aurora\ndesk, Oak\ntv, Monitor\"\n",
+        "key, value\nlamp, \"Aurora\ntv, Monitor\"\n",
+        "key,value\nDesk lamp,\"Aurora\nSmall screen, Monitor 15.6\"\n",
+        "key,value\nLamp,\"Aurora\nDesk,Oak\nScreen, Monitor\"\n"
+      })
+  void refusesStrayQuotationMarksAroundRowsThatLookLikeAText(String text) throws IOException {
+    assertRefused(text, "line 2: the quoted cell in column 2", "--quotes none", "--quotes strict");
+    options.quotes = InputOptions.Quotes.STRICT;
+    assertThat(readEvidence(text)).hasSize(1);
+  }
 
-    assertBugIsFixed(() -> assertThat(error).isInstanceOf(CommandException.class));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 Main Street\nSpringfield, IL 62704",
+        "Acme\nSuite 5, Main Street\nNew York, NY",
+        "Rossi\nVia Roma, 12",
+        "Hello\nYes, it has shipped.\nThanks, Ann",
+        "name,age\nann,31\nbob,27",
+        "1, 2\n3, 4"
+      })
+  void textWithCommasAndLineBreaksIsOneValue(String value) throws IOException {
+    assertThat(readEvidence("key,value\nshop,\"" + value + "\"\n"))
+        .containsExactly("shop=" + value);
   }
 
   @Test
