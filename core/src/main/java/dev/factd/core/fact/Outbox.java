@@ -67,7 +67,7 @@ public final class Outbox {
   private final SubscriptionChanges changes = new SubscriptionChanges();
   private final VersionGaps gaps = new VersionGaps();
   private boolean isRestored;
-  private long lastVersion;
+  private volatile long lastVersion;
   // The number of last versions that no entry shows to be committed. See VersionShift.
   private long unconfirmedCount;
   // The log cannot be truncated, so reads skip the chunks that an epoch has appended again.
@@ -80,6 +80,7 @@ public final class Outbox {
   }
 
   /** Returns the version of the shard's last commit or delete. */
+  /** Any thread may call it. A log entry applies its facts before its notices. */
   public long getLastVersion() {
     return lastVersion;
   }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What inspection needs from a shard leader's repair engine. Runs on the shard loop. */
@@ -59,6 +60,15 @@ public interface RepairView {
    * fact.
    */
   OptionalLong findValidatedRevision(long factHash);
+
+  /** Returns the last fact version of each local replica, by shard. */
+  Map<Integer, Long> getReplicaVersions();
+
+  /**
+   * If the fact's task waits for an input, returns that input's shard with the fact version through
+   * which the task reflects its commits, and requests a newer one. The map is otherwise empty.
+   */
+  Map<Integer, Long> pollInputVersions(long factHash);
 
   /** Returns a copy of the hashes of all facts that have a repair, in any order. */
   LongArrayList copyRepairHashes();

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.Map;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +78,16 @@ final class WriteProgress {
   private boolean hasCandidates;
   // The number of candidates that were last dropped.
   private long droppedCount;
-  private boolean hasUndeterminedFacts;
+  private int undeterminedCount;
   private long passIntervalNanos;
   // Not empty while a step is queued.
   private final List<Consumer<ShardProgress>> callbacks = new ArrayList<>();
   private @Nullable RepairProgress progress;
   private long passEndNanos;
   private long changedNanos;
+  // The fields of ShardProgress with these names, after the last pass.
+  private long changedVersion;
+  private Map<Integer, Long> inputVersions = Map.of();
   private long replyNanos;
   // The revision of the evidence table when the present wait began.
   private long startRevision;
@@ -95,6 +100,12 @@ final class WriteProgress {
     int failedCount;
     // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
     int undeterminedCount;
+    final Map<Integer, Long> inputVersions = new HashMap<>();
+    boolean hasReplicaVersions;
+
+    void addInputVersions(Map<Integer, Long> versions) {
+      versions.forEach((shard, version) -> inputVersions.merge(shard, version, Math::min));
+    }
 
     /** Every pass reads the record of an undetermined fact, which costs about 20 probes. */
     long estimateCost() {
@@ -274,6 +285,7 @@ final class WriteProgress {
       }
     } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
       pass.undeterminedCount++;
+      pass.addInputVersions(repairs.pollInputVersions(hash));
     }
   }
 
@@ -290,9 +302,26 @@ final class WriteProgress {
     if (!keys.isStillSettled(annotations, startRevision)) {
       return repair;
     }
+    // A FAILED dependent is counted, so it cannot make the wait succeed.
+    boolean needsUnrepairedInput =
+        annotations.getBlockerHash() != 0
+            || (annotations.getBlockedInputHash() != 0
+                && keys.matchUnrepairedFact(record) != Dependence.DEPENDENT);
+    if (needsUnrepairedInput && !isInputUnrepaired(annotations)) {
+      return repair;
+    }
     String failure = annotations.getBlockerHash() == 0 ? "" : null;
     return new RepairView.Repair(
         repair.state(), repair.waitsFor(), repair.attemptCount(), failure, true);
+  }
+
+  private boolean isInputUnrepaired(FactAnnotations annotations) {
+    if (!pass.hasReplicaVersions) {
+      // Read before the replicas' records, which other threads write.
+      pass.addInputVersions(repairs.getReplicaVersions());
+      pass.hasReplicaVersions = true;
+    }
+    return keys.isInputUnrepaired(annotations);
   }
 
   private Dependence matchCandidate(long hash, RepairView.Repair repair) {
@@ -325,11 +354,15 @@ final class WriteProgress {
             .build();
     passEndNanos = loop.getNanoTime();
     passIntervalNanos = PASS_INTERVAL_NANOS * pass.estimateCost();
-    hasUndeterminedFacts = pass.undeterminedCount > 0;
     if (!Objects.equals(next, progress)) {
       changedNanos = passEndNanos;
     }
+    if (!Objects.equals(next, progress) || undeterminedCount != pass.undeterminedCount) {
+      changedVersion = log.getNextVersion() - 1;
+    }
     progress = next;
+    undeterminedCount = pass.undeterminedCount;
+    inputVersions = pass.inputVersions;
     runCallbacks(createReply(next));
   }
 
@@ -348,7 +381,9 @@ final class WriteProgress {
   private ShardProgress createReply(RepairProgress counts) {
     return ShardProgress.newBuilder()
         .setProgress(counts)
-        .setHasUndeterminedFacts(hasUndeterminedFacts)
+        .setHasUndeterminedFacts(undeterminedCount > 0)
+        .setChangedVersion(changedVersion)
+        .putAllInputVersions(inputVersions)
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

@@ -73,8 +73,7 @@ final class WrittenKeys {
   /**
    * Whether an evicted task had failed or was blocked after the write, and no key of its run has
    * changed since. If those keys may be incomplete, it must have done so at {@code startRevision}
-   * or later. A worker or a first definition ends a block without a revision, so the input must
-   * have no newer commit.
+   * or later.
    */
   boolean isStillSettled(FactAnnotations annotations, long startRevision) {
     long settledRevision = annotations.getSettledRevision();
@@ -97,12 +96,21 @@ final class WrittenKeys {
         return false;
       }
     }
+    return true;
+  }
+
+  /**
+   * Whether local replicas show no newer commit of the input that blocked or failed an evicted task.
+   * A worker, a retry or a first definition leads to such a commit without a revision.
+   */
+  boolean isInputUnrepaired(FactAnnotations annotations) {
+    long settledRevision = annotations.getSettledRevision();
     // An undefined fact has no record. A blocked input without one has no local replica.
     long blockerHash = annotations.getBlockerHash();
     long inputHash = annotations.getBlockedInputHash();
     return (inputHash == 0
             || repairs.findValidatedRevision(inputHash).orElse(Long.MAX_VALUE) < settledRevision)
-        && (blockerHash == inputHash
+        && (blockerHash == 0 || blockerHash == inputHash
             || repairs.findValidatedRevision(blockerHash).orElse(0) < settledRevision);
   }
 

@@ -205,6 +205,7 @@ final class InspectionCalls {
     boolean hasStaleFacts = total.getIsScanning() || total.getStaleCount() > 0;
     total.setIsDone(
         !hasStaleFacts
+            && parts.stream().allMatch(part -> reflectsInputCommits(part, parts))
             && ((total.getFailedCount() == 0
                     && parts.stream().noneMatch(ShardProgress::getHasUndeterminedFacts))
                 || parts.stream()
@@ -220,6 +221,15 @@ final class InspectionCalls {
       member.loop.schedule(
           Math.min(intervalNanos, wait.timeoutNanos() - elapsedNanos), () -> pollShards(wait));
     }
+  }
+
+  /** Whether {@code part} counts no fact as blocked by an input that {@code parts} count as repaired. */
+  private static boolean reflectsInputCommits(ShardProgress part, List<ShardProgress> parts) {
+    return part.getInputVersionsMap().entrySet().stream()
+        .allMatch(
+            entry ->
+                entry.getKey() < parts.size()
+                    && entry.getValue() >= parts.get(entry.getKey()).getChangedVersion());
   }
 
   /** The shards may have answered from a recovery that this node has not applied yet. */

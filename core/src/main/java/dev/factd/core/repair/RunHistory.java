@@ -293,8 +293,9 @@ final class RunHistory {
         && settledRevision > 0
         && settledRevision >= next.getSettledRevision()) {
       next.setSettledRevision(settledRevision).setBlockerHash(findBlockerHash(task, task.attempt));
+      boolean hasOwnFailure = next.getBlockerHash() == 0 && task.attempt.causeInput == null;
       next.setBlockedInputHash(
-          next.getBlockerHash() == 0 || task.hasUndefinedInput() ? 0 : getAwaitedInputHash(task));
+          hasOwnFailure || task.hasUndefinedInput() ? 0 : getAwaitedInputHash(task));
     }
     if (!record.hasStaleMark() || !next.build().equals(logged)) {
       term.log().writeAnnotations(record, next.build());

@@ -27,6 +27,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.HashMap;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
+import dev.factd.core.table.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -428,12 +433,42 @@ public final class ShardRepairs {
   /** See {@link RepairView#findValidatedRevision}. A hash does not determine the shard. */
   public OptionalLong findValidatedRevision(long factHash) {
     return IntStream.range(0, host.getShardCount())
-        .mapToObj(host::getLocalStore)
-        .filter(Objects::nonNull)
-        .map(store -> store.getCopy(factHash))
+        .mapToObj(shard -> findLocalCopy(shard, factHash))
         .filter(Objects::nonNull)
         .mapToLong(FactRecord::getValidatedRevision)
         .max();
+  }
+
+  /** Omits a copy that a split has left in the parent shard, since it gets no further commit. */
+  private @Nullable FactRecord findLocalCopy(int shard, long factHash) {
+    FactStore store = host.getLocalStore(shard);
+    FactRecord copy = store == null ? null : store.getCopy(factHash);
+    return copy != null
+            && host.getShard(InputRef.of(KeyHash.FACT, copy.getKey().toByteArray())) == shard
+        ? copy
+        : null;
+  }
+
+  /** See {@link RepairView#getReplicaVersions}. */
+  public Map<Integer, Long> getReplicaVersions() {
+    Map<Integer, Long> versions = new HashMap<>();
+    for (int shard = 0; shard < host.getShardCount(); shard++) {
+      FactStore store = host.getLocalStore(shard);
+      if (store != null) {
+        versions.put(shard, store.getOutbox().getLastVersion());
+      }
+    }
+    return versions;
+  }
+
+  /** See {@link RepairView#pollInputVersions}. */
+  public Map<Integer, Long> pollInputVersions(long factHash) {
+    Task task = tasks.get(factHash);
+    if (task == null || task.inputWait == null) {
+      return Map.of();
+    }
+    int shard = task.inputWait.getBlocker().getShard();
+    return Map.of(shard, subscriber.pollPublishedVersion(shard));
   }
 
   /** See {@link RepairView#copyRunHashes}. */

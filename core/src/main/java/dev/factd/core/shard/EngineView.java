@@ -9,6 +9,7 @@ import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.OptionalLong;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a leader's repairs to its lookups and its inspector. Runs on the shard loop. */
@@ -79,6 +80,16 @@ final class EngineView implements RepairEngine, RepairView {
   @Override
   public OptionalLong findValidatedRevision(long factHash) {
     return leader.repairs.findValidatedRevision(factHash);
+  }
+
+  @Override
+  public Map<Integer, Long> getReplicaVersions() {
+    return leader.repairs.getReplicaVersions();
+  }
+
+  @Override
+  public Map<Integer, Long> pollInputVersions(long factHash) {
+    return leader.repairs.pollInputVersions(factHash);
   }
 
   @Override

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import dev.factd.protocol.Outcome;
+import dev.factd.protocol.ResultKind;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait judges an evicted fact by the status that the eviction has logged. */
@@ -95,12 +97,9 @@ class EvictedFactWaitTest {
     return revision;
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A lagging local replica hides the commit of an evicted fact's input",
-      withExceptions = OpenBugException.class)
-  void waitCoversEvictedReadersOfAnInputWhoseLocalReplicaLags() {
-    try (TestCluster context = new TestCluster(1, 2)) {
+  @SeededTest
+  void waitCoversEvictedReadersOfAnInputWhoseLocalReplicaLags(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
 
       List<String> keys =
@@ -108,7 +107,43 @@ class EvictedFactWaitTest {
               context,
               TestCluster.matchNode(TestCluster.SHARD_LEADER, TestCluster.SHARD_GROUP + 1));
 
-      assertBugIsFixed(() -> assertThat(keys).isEmpty());
+      assertThat(keys).isEmpty();
+    }
+  }
+
+  @SeededTest
+  void waitCoversReadersBelowTheLimitWhileTheUpdatesOfTheirInputAreDelayed(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
+      List<String> keys = defineReadersOfBlockedCost(context);
+      long revision = context.putEvidence("fee0", 2).getRevision();
+      context.runFor(500);
+      context.network.holdMessages(
+          (senderId, receiverId, channel) ->
+              senderId == 0
+                  && receiverId == TestCluster.SHARD_LEADER
+                  && channel == Network.PEER_CHANNEL);
+      startCostWorker(context);
+      context.waitUntilValid(context.findKey("cost", 1));
+
+      assertThat(waitForRepairs(context, revision, 1_000).getIsDone()).isFalse();
+
+      context.healNetwork();
+      assertThat(finishWaitAndListUnrepairedKeys(context, revision, keys)).isEmpty();
+    }
+  }
+
+  @SeededTest
+  void continuousCommitsInTheShardOfABlockedInputLetAnUnrelatedWaitEnd(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      context.defineFact(context.findKey("tax", 1), Key.ofEvidence("rate"));
+      defineReadersOfBlockedCost(context);
+      long revision = context.putEvidence("other", 1).getRevision();
+
+      for (int rate = 0; !waitForRepairs(context, revision, 20).getIsDone(); rate++) {
+        assertThat(rate).isLessThan(20);
+        context.putEvidence("rate", rate);
+      }
     }
   }
 
@@ -165,6 +200,52 @@ class EvictedFactWaitTest {
   void waitCoversEvictedReadersOnceTheirInputHasCommitted(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
+    }
+  }
+
+  @SeededTest
+  void waitCoversEvictedReadersOfAFailedInputWhoseRetrySucceeds(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      List<String> keys = defineReadersOfBlockedCost(context);
+      context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
+      long revision = context.putEvidence("fee0", 2).getRevision();
+      ManualWorker worker = WithdrawalTest.startCostWorker(context, 0);
+      context.waitFor(
+          worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
+      context.runFor(500);
+      setHeapBytes(context, HEAP_BYTES);
+      fillTaskLimit(context);
+
+      assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+
+      assertThat(finishWaitAndListUnrepairedKeys(context, revision, keys)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader takes a pause of 1 s between two polls for the start of another wait",
+      withExceptions = OpenBugException.class)
+  void slowPollsLetAnUnrelatedWaitEndWhileWritesGoOn() {
+    assertThat(pollUnrelatedWait(500).getIsDone()).isTrue();
+
+    RepairProgress progress = pollUnrelatedWait(1_500);
+
+    assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+  }
+
+  /** Polls until the wait ends, or for two retries of the evicted facts. */
+  private static RepairProgress pollUnrelatedWait(int pollIntervalMillis) {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      evictReadersOfBlockedCost(context);
+      long revision = context.putEvidence("other", 1).getRevision();
+      RepairProgress progress = waitForRepairs(context, revision, 20);
+      for (int index = 0; index < 70_000 / pollIntervalMillis && !progress.getIsDone(); index++) {
+        context.runFor(pollIntervalMillis);
+        context.putEvidence("rate", index);
+        progress = waitForRepairs(context, revision, 20);
+      }
+      return progress;
     }
   }
 
@@ -244,6 +325,11 @@ class EvictedFactWaitTest {
     // Free room, or a new stream of the readers' worker, would start their retry at once.
     fillTaskLimit(context);
     context.network.dropMessages(droppedMessages);
+    startCostWorker(context);
+    return finishWaitAndListUnrepairedKeys(context, revision, keys);
+  }
+
+  private static void startCostWorker(TestCluster context) {
     new Worker(
         context.cluster,
         context.catalog,
@@ -256,7 +342,6 @@ class EvictedFactWaitTest {
             false,
             true,
             false));
-    return finishWaitAndListUnrepairedKeys(context, revision, keys);
   }
 
   private static void fillTaskLimit(TestCluster context) {
@@ -275,8 +360,14 @@ class EvictedFactWaitTest {
         .toList();
   }
 
-  /** The cost has too many keys to pass on. */
   private static List<String> evictReadersOfBlockedCost(TestCluster context) {
+    List<String> keys = defineReadersOfBlockedCost(context);
+    setHeapBytes(context, HEAP_BYTES);
+    return keys;
+  }
+
+  /** The cost has too many keys to pass on. */
+  private static List<String> defineReadersOfBlockedCost(TestCluster context) {
     List<Program.Step> steps = new ArrayList<>();
     IntStream.range(0, 300)
         .forEach(index -> steps.add(new Program.Read(Key.ofEvidence("fee" + index))));
@@ -286,7 +377,6 @@ class EvictedFactWaitTest {
     context.putEvidence("fee0", 1);
     List<String> keys = defineQuotes(context, TestCluster.createProgram(10, 1, Key.ofFact(cost)));
     context.runFor(1_000);
-    setHeapBytes(context, HEAP_BYTES);
     return keys;
   }
 

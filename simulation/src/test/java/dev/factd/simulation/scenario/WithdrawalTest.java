@@ -358,7 +358,7 @@ class WithdrawalTest {
     }
   }
 
-  private static ManualWorker startCostWorker(TestCluster context, int nodeId) {
+  static ManualWorker startCostWorker(TestCluster context, int nodeId) {
     return new ManualWorker(
         context, nodeId, hello -> hello.getFunctionsBuilder(0).setFunction("cost"));
   }

@@ -29,6 +29,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,7 @@ public final class InputPublisher {
   private final Int2ObjectMap<Reader> readers = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<List<Subscription>> subscriptions = new Long2ObjectOpenHashMap<>();
   private final LongLinkedOpenHashSet changedHashes = new LongLinkedOpenHashSet();
+  private final Set<Reader> readersAwaitingVersion = new LinkedHashSet<>();
   // The cause revisions that the present step has held back, by fact hash.
   private final Map<Long, Long> unconfirmedRevisions = new LinkedHashMap<>();
 
@@ -131,6 +134,7 @@ public final class InputPublisher {
     reader.term = message.getSourceTerm();
     reader.channel.startSession(message.getSessionId());
     reader.deferredMessages.clear();
+    readersAwaitingVersion.remove(reader);
     if (reader.subscriptionCount > 0) {
       for (long hash : subscriptions.keySet().toLongArray()) {
         removeSubscriptions(hash, subscription -> subscription.reader.equals(reader));
@@ -146,8 +150,13 @@ public final class InputPublisher {
   private void applyDeferredMessages(Reader reader) {
     while (!reader.deferredMessages.isEmpty()
         && reader.deferredMessages.element().getRevision() <= term.evidence().getRevision()) {
-      for (InputRequest request : reader.deferredMessages.remove().getRequestsList()) {
+      ShardMessage message = reader.deferredMessages.remove();
+      for (InputRequest request : message.getRequestsList()) {
         applyRequest(reader, request);
+      }
+      if (message.getNeedsVersion()) {
+        readersAwaitingVersion.add(reader);
+        publication.queueRun();
       }
     }
   }
@@ -221,6 +230,12 @@ public final class InputPublisher {
     }
     term.store().getTable().prefetchAll(batch);
     batch.forEach(hash -> publishFact(hash, 0));
+    if (changedHashes.isEmpty()) {
+      for (Reader reader : readersAwaitingVersion) {
+        reader.channel.getBuilder(0).setPublishedVersion(term.store().getOutbox().getLastVersion());
+      }
+      readersAwaitingVersion.clear();
+    }
     if (!unconfirmedRevisions.isEmpty()) {
       Map<Long, Long> revisions = ImmutableMap.copyOf(unconfirmedRevisions);
       unconfirmedRevisions.clear();

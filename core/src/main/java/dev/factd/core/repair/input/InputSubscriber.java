@@ -35,6 +35,8 @@ public final class InputSubscriber {
     final Map<InputRef, RequestedInput> inputs =
         new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
     boolean hasRepliedSinceCheck;
+    boolean needsVersion;
+    long publishedVersion;
 
     Source(ShardChannels.Channel channel) {
       this.channel = channel;
@@ -146,6 +148,16 @@ public final class InputSubscriber {
     }
   }
 
+  /**
+   * Returns the fact version through which the statuses of the inputs reflect the commits of {@code
+   * shard}, and requests a newer one.
+   */
+  public long pollPublishedVersion(int shard) {
+    Source source = getSource(shard);
+    source.needsVersion = true;
+    return source.publishedVersion;
+  }
+
   private Source getSource(int shard) {
     Source source = sources.get(shard);
     if (source == null) {
@@ -187,6 +199,9 @@ public final class InputSubscriber {
     }
     source.channel.recordReceipt(message);
     source.hasRepliedSinceCheck = true;
+    if (!source.channel.isBroken) {
+      source.publishedVersion = Math.max(source.publishedVersion, message.getPublishedVersion());
+    }
     for (InputUpdate update : message.getUpdatesList()) {
       RequestedInput input =
           source.inputs.get(InputRef.of(KeyHash.FACT, update.getKey().toByteArray()));
@@ -289,6 +304,10 @@ public final class InputSubscriber {
         source.channel.getBuilder(0).setIsPing(true);
       }
       source.hasRepliedSinceCheck = false;
+      if (source.needsVersion) {
+        source.needsVersion = false;
+        source.channel.getBuilder(0).setNeedsVersion(true);
+      }
     }
   }
 }
