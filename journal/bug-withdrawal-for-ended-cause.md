@@ -12,9 +12,7 @@ Otherwise it asks for a newer one, and the request follows the chain to the fail
 
 **Cost.** A new reader of an old failure is withdrawn one round trip along the chain later. `InputRequest` and `InputUpdate` each have a new field. A leader of 0.4.0 sends none, and is believed.
 
-**Left.** A reader believes an input after 16 unconfirmed updates, because churn may supersede each confirmation, and a missing withdrawal is worse than an early one.
-`WithdrawalTest.unconfirmedFailureThatHasEndedCausesNoWithdrawal` shows such an early one, and is expected to fail.
-The input's leader does not check its leadership before it reports a fact as undefined.
+**Left.** Later fixes cover [unconfirmed updates under churn](bug-stalled-leader-withdraws-reader.md) and [the reports of a deposed leader](bug-deposed-leader-withdraws-reader.md).
 
 **Tests.** `WithdrawalTest.inputThatWasDefinedBeforeTheWriteCausesNoWithdrawal` and `failureThatEndedBeforeTheWriteCausesNoWithdrawal`. `newReaderOfAChainBehindAnOldCauseIsWithdrawn` and
 `readerIsWithdrawnIfItsInputKeepsFailingWithoutAConfirmation` check that no withdrawal is lost.

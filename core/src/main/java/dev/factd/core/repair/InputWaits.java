@@ -42,7 +42,8 @@ final class InputWaits {
 
   /**
    * Under churn, each run of an input may be superseded before its own input has confirmed the
-   * cause. After this many such updates, the reader loses its value without a confirmation.
+   * cause. The reader loses its value after this many updates in which only the fact at the origin
+   * of the cause has confirmed it.
    */
   private static final int MAX_UNCONFIRMED_CAUSE_COUNT = 16;
 
@@ -264,7 +265,12 @@ final class InputWaits {
     }
     subscriber.requestCauseRevision(input, attempt.firstRevision);
     LeaseHistory history = task.getOrCreateHistory();
-    if (input.getUpdateNumber() > history.unconfirmedUpdateNumber) {
+    if (history.minOriginRevision == 0) {
+      history.minOriginRevision = attempt.firstRevision;
+    }
+    if (input.getUpdateNumber() > history.unconfirmedUpdateNumber
+        && input.getOriginRevision() >= history.minOriginRevision) {
+      history.minOriginRevision = attempt.firstRevision;
       history.unconfirmedUpdateNumber = input.getUpdateNumber();
       history.unconfirmedCauseCount++;
     }

@@ -36,6 +36,9 @@ final class LeaseHistory {
   /** The number of the last such update. */
   long unconfirmedUpdateNumber;
 
+  /** The next such update counts only if its origin revision is at least this. 0 until set. */
+  long minOriginRevision;
+
   /** The inputs that were missing at the start of the last partial wait. */
   int missingInputCount = Integer.MAX_VALUE;
 

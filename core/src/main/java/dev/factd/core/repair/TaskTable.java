@@ -361,6 +361,9 @@ final class TaskTable implements InputPublisher.Repairs {
     }
     if (attempt != null && (attempt.failure != null || update.getUndefinedFactHash() != 0)) {
       update.setCauseRevision(attempt.causeInput == null ? revision : attempt.causeRevision);
+      if (attempt.causeInput != null) {
+        update.setOriginRevision(Math.min(revision, attempt.causeInput.getOriginRevision()));
+      }
       listener.onCauseRequested(task, request.getMinCauseRevision());
     }
   }

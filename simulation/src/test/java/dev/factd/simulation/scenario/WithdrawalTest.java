@@ -387,41 +387,70 @@ class WithdrawalTest {
 
   @SeededTest
   void readerIsWithdrawnIfItsInputKeepsFailingWithoutAConfirmation(long seed) {
-    assertThat(collectNoticesWithoutAConfirmation(seed, false).getLast().getIsWithdrawn()).isTrue();
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      String quote = commitQuoteBesideFailedMargin(context, 0);
+      assertWithdrawalWhileFeeChanges(context, quote);
+    }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A reader believes its input's failure after 16 unconfirmed updates",
-      withExceptions = OpenBugException.class)
-  void unconfirmedFailureThatHasEndedCausesNoWithdrawal() {
-    List<Notice> notices = collectNoticesWithoutAConfirmation(1, true);
-
-    assertBugIsFixed(() -> assertThat(notices).noneMatch(Notice::getIsWithdrawn));
+  @SeededTest
+  void readerIsWithdrawnIfAChainKeepsFailingWithoutAConfirmation(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      String quote = commitQuoteBesideFailedMargin(context, 3);
+      assertWithdrawalWhileFeeChanges(context, quote);
+    }
   }
 
   /** Each run of the margin is superseded before the cost's leader has confirmed the failure. */
-  private static List<Notice> collectNoticesWithoutAConfirmation(long seed, boolean isCorrected) {
+  private static void assertWithdrawalWhileFeeChanges(TestCluster context, String quote) {
+    context.network.setSendDelay(TestCluster.SHARD_LEADER, 100 * Scheduler.MILLISECOND);
+
+    switchModeAndChangeFee(context);
+
+    assertThat(context.cluster.getHistory().getNotices(quote).values())
+        .anyMatch(Notice::getIsWithdrawn);
+  }
+
+  @SeededTest
+  void readerIsWithdrawnWhenAStalledLeaderResumesAndConfirmsTheFailure(long seed) {
+    assertThat(collectNoticesAfterAStall(seed, false).getLast().getIsWithdrawn()).isTrue();
+  }
+
+  @SeededTest
+  void unconfirmedFailureThatHasEndedCausesNoWithdrawal(long seed) {
+    assertThat(collectNoticesAfterAStall(seed, true)).noneMatch(Notice::getIsWithdrawn);
+  }
+
+  private static List<Notice> collectNoticesAfterAStall(long seed, boolean isCorrected) {
     try (TestCluster context = new TestCluster(seed, 2)) {
-      context.electLeader(SHARD_GROUP + 1, 0);
-      String cost = context.findKey("cost", 0);
-      String margin = context.findKey("margin", 1);
-      defineFailingFact(context, cost);
-      context.defineFact(context.findKey("other", 1), Key.ofFact(cost));
-      context.defineFact(margin, Key.ofEvidence("fee"), Key.ofFact(cost));
-      String quote = commitQuoteBesideChain(context, margin, 0);
+      String quote = commitQuoteBesideFailedMargin(context, 0);
       context.cluster.getNode(TestCluster.SHARD_LEADER).getShardLoop(0).pause(4 * Scheduler.SECOND);
       if (isCorrected) {
         context.putEvidence("rate", 1);
       }
 
-      context.putEvidence("mode", 1);
-      for (int fee = 0; fee < 40; fee++) {
-        context.putEvidence("fee", fee);
-        context.runFor(30);
-      }
+      switchModeAndChangeFee(context);
 
+      context.runFor(2_800);
       return context.collectNotices(quote);
+    }
+  }
+
+  private static String commitQuoteBesideFailedMargin(TestCluster context, int depth) {
+    context.electLeader(SHARD_GROUP + 1, 0);
+    String cost = context.findKey("cost", 0);
+    String margin = context.findKey("margin", 1);
+    defineFailingFact(context, cost);
+    context.defineFact(context.findKey("other", 1), Key.ofFact(cost));
+    context.defineFact(margin, Key.ofEvidence("fee"), Key.ofFact(cost));
+    return commitQuoteBesideChain(context, margin, depth);
+  }
+
+  private static void switchModeAndChangeFee(TestCluster context) {
+    context.putEvidence("mode", 1);
+    for (int fee = 0; fee < 40; fee++) {
+      context.putEvidence("fee", fee);
+      context.runFor(30);
     }
   }
 

@@ -225,6 +225,7 @@ public final class InputSubscriber {
     input.readKeys = update.getReadKeys();
     input.causeRevision =
         update.hasCauseRevision() ? update.getCauseRevision() : RequestedInput.UNREPORTED_REVISION;
+    input.originRevision = Math.max(update.getCauseRevision(), update.getOriginRevision());
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
       requestCount--;

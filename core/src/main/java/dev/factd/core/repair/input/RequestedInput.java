@@ -26,6 +26,7 @@ public final class RequestedInput {
   long indirectUndefinedHash;
   ReadKeys readKeys = ReadKeys.getDefaultInstance();
   long causeRevision;
+  long originRevision;
   long minCauseRevision;
 
   /** The first closure segment that has not arrived, after a part of them has. */
@@ -71,6 +72,11 @@ public final class RequestedInput {
   /** Returns a revision at which the input failed or needed its undefined fact, or 0. */
   public long getCauseRevision() {
     return causeRevision;
+  }
+
+  /** Returns a revision at which the fact at the origin of the input's cause had it, or 0. */
+  public long getOriginRevision() {
+    return originRevision;
   }
 
   public long getUpdateNumber() {
