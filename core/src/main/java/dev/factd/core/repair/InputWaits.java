@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import dev.factd.core.repair.input.FailureMessages;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,7 +222,8 @@ final class InputWaits {
     }
     if (attempt.cycleFailure == null
         && failure != null
-        && failure.equals(attempt.revokedCycleFailure)) {
+        && attempt.revokedCycleFailure != null
+        && FailureMessages.isCopyOf(failure, attempt.revokedCycleFailure)) {
       // It would otherwise follow its revocation around the cycle for ever.
       failure = null;
       isConfirmed = false;

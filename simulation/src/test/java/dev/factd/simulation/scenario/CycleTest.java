@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import dev.factd.core.wire.MemoryLimit;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cycles of three facts, each in a shard with another leader. */
@@ -187,6 +188,15 @@ class CycleTest {
   /** While one member runs again, the members behind it are STALE, one after the other. */
   @SeededTest
   void longCycleStaysFailedAfterOneMemberHasRunAgain(long seed) {
+    assertLongCycleStaysFailed(seed, false);
+  }
+
+  @SeededTest
+  void longCycleWithATruncatedMessageStaysFailedAfterOneMemberHasRunAgain(long seed) {
+    assertLongCycleStaysFailed(seed, true);
+  }
+
+  private static void assertLongCycleStaysFailed(long seed, boolean isMessageTruncated) {
     // The shards share one loop, whose order keeps the two changes of each status apart.
     ClusterSettings settings =
         new ClusterSettings(
@@ -201,7 +211,13 @@ class CycleTest {
             0,
             TestCluster.RAFT_SETTINGS);
     try (TestCluster context = new TestCluster(seed, settings)) {
-      List<String> keys = IntStream.range(0, 30).mapToObj(index -> "fact" + index).toList();
+      if (isMessageTruncated) {
+        MemoryLimit heap =
+            MemoryLimit.newBuilder().setKind(MemoryLimit.Kind.KIND_HEAP).setLimitBytes(8 << 20).build();
+        context.cluster.getNode(0).setMemoryModel(_ -> List.of(heap));
+      }
+      String prefix = "fact".repeat(isMessageTruncated ? 250 : 1);
+      List<String> keys = IntStream.range(0, isMessageTruncated ? 34 : 30).mapToObj(index -> prefix + index).toList();
       context.defineFact(keys.getFirst(), Key.ofEvidence("rate"), Key.ofFact(keys.getLast()));
       for (int index = 1; index < keys.size(); index++) {
         context.defineFact(keys.get(index), Key.ofFact(keys.get(index - 1)));

@@ -51,7 +51,7 @@ public final class FailureMessages {
     if (entry == null) {
       if (totalLength + next.length() + OVERHEAD_LENGTH
           > budgets.getMaxCacheBytes() / CACHE_BYTES_PER_CHARACTER) {
-        return Ascii.truncate(next, TRUNCATED_LENGTH, "...");
+        return truncateMessage(next);
       }
       entry = new Entry(next);
       entries.put(next, entry);
@@ -59,5 +59,14 @@ public final class FailureMessages {
     }
     entry.referenceCount++;
     return entry.message;
+  }
+
+  /** Whether {@link #replaceMessage} may return {@code message} for {@code original}. */
+  public static boolean isCopyOf(String message, String original) {
+    return message.equals(original) || message.equals(truncateMessage(original));
+  }
+
+  private static String truncateMessage(String message) {
+    return Ascii.truncate(message, TRUNCATED_LENGTH, "...");
   }
 }
