@@ -100,8 +100,8 @@ final class WrittenKeys {
   }
 
   /**
-   * Whether local replicas show no newer commit of the input that blocked or failed an evicted task.
-   * A worker, a retry or a first definition leads to such a commit without a revision.
+   * Whether local replicas show no newer commit of the input that blocked or failed an evicted
+   * task. A worker, a retry or a first definition leads to such a commit without a revision.
    */
   boolean isInputUnrepaired(FactAnnotations annotations) {
     long settledRevision = annotations.getSettledRevision();
@@ -110,7 +110,8 @@ final class WrittenKeys {
     long inputHash = annotations.getBlockedInputHash();
     return (inputHash == 0
             || repairs.findValidatedRevision(inputHash).orElse(Long.MAX_VALUE) < settledRevision)
-        && (blockerHash == 0 || blockerHash == inputHash
+        && (blockerHash == 0
+            || blockerHash == inputHash
             || repairs.findValidatedRevision(blockerHash).orElse(0) < settledRevision);
   }
 

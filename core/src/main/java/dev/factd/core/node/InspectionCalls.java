@@ -223,7 +223,10 @@ final class InspectionCalls {
     }
   }
 
-  /** Whether {@code part} counts no fact as blocked by an input that {@code parts} count as repaired. */
+  /**
+   * Whether {@code part} counts no fact as blocked by an input that {@code parts} count as
+   * repaired.
+   */
   private static boolean reflectsInputCommits(ShardProgress part, List<ShardProgress> parts) {
     return part.getInputVersionsMap().entrySet().stream()
         .allMatch(

@@ -4,6 +4,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import dev.factd.core.repair.input.FailureMessages;
 import org.jspecify.annotations.Nullable;
 
 /**

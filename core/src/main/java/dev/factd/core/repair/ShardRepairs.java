@@ -1,6 +1,8 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputRef;
 import dev.factd.core.inspect.RepairView;
 import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
@@ -14,6 +16,7 @@ import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
@@ -23,15 +26,12 @@ import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.HashMap;
-import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.InputRef;
-import dev.factd.core.table.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,8 +8,8 @@ import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.OptionalLong;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a leader's repairs to its lookups and its inspector. Runs on the shard loop. */

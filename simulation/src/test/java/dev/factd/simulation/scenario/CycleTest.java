@@ -10,6 +10,7 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
+import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.factd.core.wire.MemoryLimit;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cycles of three facts, each in a shard with another leader. */
@@ -213,11 +213,17 @@ class CycleTest {
     try (TestCluster context = new TestCluster(seed, settings)) {
       if (isMessageTruncated) {
         MemoryLimit heap =
-            MemoryLimit.newBuilder().setKind(MemoryLimit.Kind.KIND_HEAP).setLimitBytes(8 << 20).build();
+            MemoryLimit.newBuilder()
+                .setKind(MemoryLimit.Kind.KIND_HEAP)
+                .setLimitBytes(8 << 20)
+                .build();
         context.cluster.getNode(0).setMemoryModel(_ -> List.of(heap));
       }
       String prefix = "fact".repeat(isMessageTruncated ? 250 : 1);
-      List<String> keys = IntStream.range(0, isMessageTruncated ? 34 : 30).mapToObj(index -> prefix + index).toList();
+      List<String> keys =
+          IntStream.range(0, isMessageTruncated ? 34 : 30)
+              .mapToObj(index -> prefix + index)
+              .toList();
       context.defineFact(keys.getFirst(), Key.ofEvidence("rate"), Key.ofFact(keys.getLast()));
       for (int index = 1; index < keys.size(); index++) {
         context.defineFact(keys.get(index), Key.ofFact(keys.get(index - 1)));

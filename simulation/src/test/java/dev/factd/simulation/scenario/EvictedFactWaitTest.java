@@ -8,20 +8,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ResultKind;
 import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import dev.factd.protocol.Outcome;
-import dev.factd.protocol.ResultKind;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait judges an evicted fact by the status that the eviction has logged. */
@@ -116,7 +118,13 @@ class EvictedFactWaitTest {
     try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
       List<String> keys = defineReadersOfBlockedCost(context);
-      long revision = context.putEvidence("fee0", 2).getRevision();
+      // The cost passes on the keys with the lowest hashes.
+      String omittedKey =
+          IntStream.range(0, 300)
+              .mapToObj(index -> "fee" + index)
+              .max(Comparator.comparingLong(key -> KeyHash.of(KeyHash.EVIDENCE, key)))
+              .orElseThrow();
+      long revision = context.putEvidence(omittedKey, 2).getRevision();
       context.runFor(500);
       context.network.holdMessages(
           (senderId, receiverId, channel) ->

@@ -3,7 +3,6 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -21,10 +20,8 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first failure after a commit is logged and announced, with a new version. */
 class WithdrawalTest {
