@@ -17,6 +17,7 @@ import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -124,6 +125,36 @@ class SlowInputLimitTest {
               listKeys(
                   context, selectDependents(KEY_KIND_EVIDENCE, "rate").setIncludeUnknown(true)))
           .containsAll(keys);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The waiting tasks of a few chains fill the limit, and leave the slots idle",
+      withExceptions = OpenBugException.class)
+  void deepChainsBeyondTheLimitTakeAtMostTwiceAsLong() {
+    long unlimitedMillis = measureChainMillis(100_000);
+
+    long limitedMillis = measureChainMillis(MAX_TASK_COUNT);
+
+    assertBugIsFixed(() -> assertThat(limitedMillis).isLessThan(2 * unlimitedMillis));
+  }
+
+  /** Returns the time until the first commits of 16 chains of 100 facts. */
+  private static long measureChainMillis(long maxTaskCount) {
+    try (TestCluster context = new TestCluster(1)) {
+      setHeapBytes(context, maxTaskCount * HeapBudgets.HEAP_BYTES_PER_TASK);
+      List<String> keys = IntStream.range(0, 1_600).mapToObj(index -> "balance/" + index).toList();
+      for (int index = 0; index < keys.size(); index++) {
+        Key input = index % 100 == 0 ? MODE : Key.ofFact(keys.get(index - 1));
+        context.defineFact(
+            keys.get(index), TestCluster.createProgram(1_000, 20, input), List.of(input));
+      }
+      long startNanos = context.scheduler.getTimeNanos();
+      context.startWorker();
+      keys.forEach(
+          key -> context.waitUntil(() -> !context.cluster.getHistory().getNotices(key).isEmpty()));
+      return TimeUnit.NANOSECONDS.toMillis(context.scheduler.getTimeNanos() - startNanos);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -144,6 +145,31 @@ class StarvationTest {
 
       assertThat(result.holdMillis.getMax()).isLessThan(8_100);
       assertThat(result.longestGapMillis).isLessThan(2 * 30_000 + 25_000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No long hold starts while a leader runs less than once a second",
+      withExceptions = OpenBugException.class)
+  void everyQuoteCommitsUnderChurnOnASaturatedLeader() {
+    assertThat(runChurnWithPauses(450).longestGapMillis).isLessThan(30_000);
+
+    ChurnResult result = runChurnWithPauses(1_200);
+
+    assertBugIsFixed(() -> assertThat(result.longestGapMillis).isLessThan(45_000));
+  }
+
+  /** After the first commits, the shard's leader runs for 100 ms between its pauses. */
+  private static ChurnResult runChurnWithPauses(int pauseMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      var shardLoop = context.cluster.getNode(TestCluster.SHARD_LEADER).getShardLoop(0);
+      for (int millis = 3_000; millis < 65_000; millis += pauseMillis + 100) {
+        context.scheduler.schedule(
+            millis * Scheduler.MILLISECOND,
+            () -> shardLoop.pause(pauseMillis * Scheduler.MILLISECOND));
+      }
+      return runBacklog(context, 60, 10, 10, 20, 200);
     }
   }
 
