@@ -287,3 +287,25 @@ def test_flush_while_a_write_is_registered_is_refused(node: FakeNode, monkeypatc
         monkeypatch.setattr(client._writer.locks, "request_locks", lambda *_: publisher.flush())
         with pytest.raises(PermanentError, match="may only close"):
             publisher.publish("key", b"")
+
+
+@pytest.mark.parametrize("operation", ["publish", "flush", "close"])
+def test_interrupt_before_a_with_block_leaves_no_lock_held(
+    node: FakeNode, monkeypatch: pytest.MonkeyPatch, operation: str
+) -> None:
+    """Python 3.14 runs signal handlers at that point."""
+    with Client(node.address) as client, monkeypatch.context() as patch:
+        publisher = client.create_publisher()
+        lock = client._writer._lock
+
+        def acquire_and_interrupt(*_: object) -> None:
+            lock.acquire()
+            raise KeyboardInterrupt
+
+        method_name = {"publish": "add_value", "flush": "flush", "close": "refuse_values"}[operation]
+        patch.setattr(publisher._sender, method_name, acquire_and_interrupt)
+        arguments = ("key", b"") if operation == "publish" else ()
+        with pytest.raises(KeyboardInterrupt):
+            getattr(publisher, operation)(*arguments)
+        with pytest.raises(RuntimeError, match="un-acquired"):
+            lock.release()

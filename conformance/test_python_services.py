@@ -1,8 +1,10 @@
 """Signals reach a main thread that waits for a worker or a consumer."""
 
+import gc
 import itertools
 import signal
 import threading
+import weakref
 
 import pytest
 from factd import Client, ClientOptions, Function, Worker
@@ -49,3 +51,20 @@ def test_signal_handler_may_close_at_any_point_of_a_close(node: FakeNode, kind: 
     finally:
         signal.alarm(0)
         signal.signal(signal.SIGALRM, previous_handler)
+
+
+@pytest.mark.parametrize("kind", ["consumer", "publisher"])
+def test_client_retains_no_closed_child(node: FakeNode, kind: str) -> None:
+    with Client(node.address) as client:
+        lock_count = len(client._cluster.client_locks)
+        child = client.consume("name", lambda _: None) if kind == "consumer" else client.create_publisher()
+        child.close()
+        reference = weakref.ref(child)
+        del child
+
+        def is_collected() -> bool:
+            gc.collect()
+            return reference() is None
+
+        wait_until(is_collected)
+        assert len(client._cluster.client_locks) == lock_count

@@ -104,10 +104,22 @@ def _run_jobs(jobs: SimpleQueue[_Job], sentinel: object) -> None:
 
 def run_close(close: Callable[[], None], locks: Iterable[threading.RLock]) -> None:
     """Run `close`. If this thread holds one of `locks`, start it on a thread for which the interpreter's exit waits."""
+    locks = tuple(locks)
     if any(map(_is_held, locks)):
         threading.Thread(target=close, name="factd-deferred-close", daemon=False).start()
-    else:
+        return
+    try:
         close()
+    except BaseException:
+        release_leaked_locks(*locks)
+        raise
+
+
+def release_leaked_locks(*locks: threading.RLock) -> None:
+    """Python 3.14 can run a signal handler after `with` has acquired a lock, and before it protects the block."""
+    for lock in locks:
+        while _is_held(lock):
+            lock.release()
 
 
 def check_is_not_held(*locks: threading.RLock) -> None:

@@ -68,7 +68,8 @@ class Client:
     def __init__(self, options: ClientOptions | str | None = None) -> None:
         self._cluster = Cluster(options)
         self._writer = Writer(self._cluster)
-        self._children: list[NoticeConsumer | Publisher] = []
+        # The open consumers and publishers, in the order of their creation.
+        self._children: dict[NoticeConsumer | Publisher, None] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -86,8 +87,11 @@ class Client:
     def _close_now(self) -> None:
         with ExitStack() as stack:
             stack.callback(self._cluster.close)
-            for child in self._children:
+            for child in self._children.copy():
                 stack.callback(child.close)
+
+    def _remove_child(self, child: NoticeConsumer | Publisher) -> None:
+        self._children.pop(child, None)
 
     def write(
         self, changes: Iterable[Change], conditions: Iterable[Condition] = (), *, max_hold_ms: int | None = None
@@ -229,8 +233,8 @@ class Client:
                 return progress
 
     def create_publisher(self) -> Publisher:
-        publisher = Publisher(self._cluster, self._writer)
-        self._children.append(publisher)
+        publisher = Publisher(self._cluster, self._writer, self._remove_child)
+        self._children[publisher] = None
         return publisher
 
     def subscribe(self, name: str, prefix: str = "", *, include_values: bool = False) -> None:
@@ -243,8 +247,8 @@ class Client:
 
     def consume(self, name: str, handler: Callable[[NoticeBatch], object]) -> NoticeConsumer:
         """Pass a subscription's notices to `handler`, at least once, and in version order within each shard."""
-        consumer = NoticeConsumer(self._cluster, name, handler)
-        self._children.append(consumer)
+        consumer = NoticeConsumer(self._cluster, name, handler, self._remove_child)
+        self._children[consumer] = None
         return consumer
 
     def get_topology(self) -> Topology:

@@ -27,13 +27,20 @@ class NoticeConsumer(Service):
     Create it with Client.consume. An exception from the handler stops it.
     """
 
-    def __init__(self, cluster: Cluster, subscription: str, handler: Callable[[NoticeBatch], object]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        subscription: str,
+        handler: Callable[[NoticeBatch], object],
+        on_closed: Callable[["NoticeConsumer"], None],
+    ) -> None:
         if inspect.iscoroutinefunction(handler):
             raise TypeError(_DEFERRED_HANDLER_MESSAGE)
         self._cluster = cluster
         self._delivered_versions: dict[int, int] = {}
         self._termination = Termination(f"the consumer of subscription {subscription!r}")
         self._handler = handler
+        self._on_closed = on_closed
         self._close_timeout_s = clamp_timeout(cluster.options.timeout_s)
         self._receiver = _Receiver(subscription, self._termination)
         self._streams = StreamSet(cluster, "Consume", self._receiver, to_every_node=True)
@@ -63,8 +70,9 @@ class NoticeConsumer(Service):
         except BaseException as error:
             self._termination.stop_service(error)
         self._streams.close()
-        # The client keeps its consumers until it is closed.
+        # The application may keep a consumer that has stopped.
         self._receiver.batches = SimpleQueue()
+        self._on_closed(self)
         self._thread_ended.set()
 
     def _deliver_new_notices(self, batch: NoticeBatch) -> None:

@@ -4,13 +4,15 @@ import math
 import threading
 import time
 from collections import Counter, deque
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from factd._cluster import Cluster
 from factd._event import SignalSafeEvent
 from factd._limits import check_key, check_value, split_into_batches
 from factd._locks import LockSet
-from factd._signals import check_is_not_held, run_close
+from factd._signals import check_is_not_held, release_leaked_locks, run_close
 from factd._streams import Stream, StreamSet, start_thread
 from factd._writes import Writer, find_rejection
 from factd.errors import (
@@ -74,7 +76,8 @@ class Publisher:
     Create it with Client.create_publisher.
     """
 
-    def __init__(self, cluster: Cluster, writer: Writer) -> None:
+    def __init__(self, cluster: Cluster, writer: Writer, on_closed: Callable[["Publisher"], None]) -> None:
+        self._on_closed = on_closed
         self._sender = _Sender(cluster, writer)
         self._streams = StreamSet(cluster, "StreamWrites", self._sender, to_every_node=False)
         self._locks = cluster.client_locks
@@ -83,7 +86,14 @@ class Publisher:
         """Queue a value. This never blocks."""
         check_key(key)
         check_value(value)
-        self._sender.add_value(key, value)
+        try:
+            self._sender.add_value(key, value)
+        except FactdError:
+            # This includes the refusal of a signal handler's call, whose interrupted caller still needs its locks.
+            raise
+        except BaseException:
+            release_leaked_locks(*self._locks)
+            raise
 
     def flush(self) -> None:
         """Wait for every value published so far, then raise the first failure since the last flush.
@@ -91,7 +101,11 @@ class Publisher:
         An unknown outcome takes precedence over other failures. Every flush that is running then raises too.
         """
         check_is_not_held(*self._locks)
-        self._sender.flush()
+        try:
+            self._sender.flush()
+        except BaseException:
+            release_leaked_locks(*self._locks)
+            raise
 
     def close(self) -> None:
         """Refuse further values, flush, and stop. In a signal handler, that may finish after the call has returned."""
@@ -105,6 +119,8 @@ class Publisher:
         finally:
             self._sender.on_permanent_error(error)
             self._streams.close()
+            self._sender.unregister_lock()
+            self._on_closed(self)
 
 
 class _Sender:
@@ -163,6 +179,10 @@ class _Sender:
         self._oldest_sequences.setdefault(locks, request.id.sequence)
         if len(self._unsent_values) == 1:
             self._condition.notify_all()
+
+    def unregister_lock(self) -> None:
+        with suppress(ValueError):
+            self._cluster.client_locks.remove(self._lock)
 
     def refuse_values(self, error: PermanentError) -> None:
         with self._lock:

@@ -1,0 +1,15 @@
+# On Python 3.14, an interrupt of `publish` left a lock held
+
+**Found by** an independent tester (a model), with gRPC mocked, because no build of it for that version was available.
+
+**Symptom.** 163 of 3,000 interrupts left a lock of the client held on 3.14.8, and none on 3.11. Closing the client would then wait for ever.
+
+**Cause.** That interpreter can run a signal handler after `with` has acquired a lock, and before the block is protected.
+
+**Fix.** When an exception leaves `publish`, `flush` or `close`, the thread releases the client's locks that it still holds. Other calls take those locks on another thread.
+
+**What remains.** The lock of a stream set, which `close` holds for one statement, has no owner and is not covered.
+
+**Cost.** None without an exception.
+
+**Test.** `test_interrupt_before_a_with_block_leaves_no_lock_held` in `conformance/test_python_close.py`, which imitates that interpreter.
