@@ -74,6 +74,10 @@ public final class NoticeConsumer implements AutoCloseable {
   private final Map<Integer, ShardCursor> cursorsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, Long> subscriptionIdsByShard = new ConcurrentHashMap<>();
   private final Set<ConsumeStream> openStreams = ConcurrentHashMap.newKeySet();
+
+  /** The nodes whose last stream ended before a whole batch or probe response had arrived. */
+  private final Set<Integer> failingNodeIds = ConcurrentHashMap.newKeySet();
+
   private final boolean isAcknowledgementManual;
   private volatile boolean isStopping;
   private volatile @Nullable Throwable failure;
@@ -137,11 +141,14 @@ public final class NoticeConsumer implements AutoCloseable {
 
   /**
    * Returns the nodes that have responded on a stream that is still open. A shard whose leader is
-   * not among them delivers no notices.
+   * not among them delivers no notices. After a stream that ended without a whole batch or probe
+   * response, a part of a response does not count.
    */
   public Set<Integer> getConnectedNodeIds() {
     return openStreams.stream()
         .filter(NodeStream::hasReceivedBytes)
+        // A full queue keeps a working stream from reading its next response.
+        .filter(stream -> !stream.hasRoom() || !failingNodeIds.contains(stream.getNode().getId()))
         .map(stream -> stream.getNode().getId())
         .collect(toUnmodifiableSet());
   }
@@ -321,6 +328,7 @@ public final class NoticeConsumer implements AutoCloseable {
     // Both are by shard.
     private final Map<Integer, Long> receivedVersions = new HashMap<>();
     private final Map<Integer, Long> sentVersions = new HashMap<>();
+    private boolean hasMadeProgress;
 
     ConsumeStream(NodeConnection node) {
       super(
@@ -351,10 +359,21 @@ public final class NoticeConsumer implements AutoCloseable {
       return queuedBytes.get() < maxQueuedBytes;
     }
 
+    private void recordProgress() {
+      hasMadeProgress = true;
+      failingNodeIds.remove(getNode().getId());
+    }
+
+    @Override
+    protected void onProbeResponse() {
+      recordProgress();
+    }
+
     @Override
     protected void onResponse(ConsumeResponse response) {
       response.getSubscriptionsList().forEach(NoticeConsumer.this::checkIdentity);
       for (NoticeBatch batch : response.getBatchesList()) {
+        recordProgress();
         Long previousVersion = receivedVersions.put(batch.getShard(), batch.getLastVersion());
         if (previousVersion != null && previousVersion >= batch.getLastVersion()) {
           // The node leads the shard again, and has restarted from the durable cursor.
@@ -368,6 +387,9 @@ public final class NoticeConsumer implements AutoCloseable {
     @Override
     protected void onEnd(Status status) {
       openStreams.remove(this);
+      if (!hasMadeProgress) {
+        failingNodeIds.add(getNode().getId());
+      }
       List<Delivery> queued = new ArrayList<>();
       deliveries.drainTo(queued);
       for (Delivery delivery : queued) {

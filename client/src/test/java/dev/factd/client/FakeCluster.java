@@ -72,6 +72,9 @@ public final class FakeCluster implements AutoCloseable {
   /** These nodes ignore the calls on their own port, and still serve relayed ones. */
   public final Set<Integer> unreachableIds = ConcurrentHashMap.newKeySet();
 
+  /** Applies to the streams that open later. */
+  volatile boolean ignoresConsumerProbes;
+
   /** How long a node takes for an evidence read, by node id. */
   public final Map<Integer, Duration> readDelays = new ConcurrentHashMap<>();
 
@@ -305,7 +308,10 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> responses) {
       return openStream(
-          consumers, responses, ConsumeRequest::getIsProbe, ConsumeResponse.getDefaultInstance());
+          consumers,
+          responses,
+          ConsumeRequest::getIsProbe,
+          ignoresConsumerProbes ? null : ConsumeResponse.getDefaultInstance());
     }
 
     private <Q, R> StreamObserver<Q> openStream(

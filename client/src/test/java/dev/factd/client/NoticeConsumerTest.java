@@ -11,6 +11,7 @@ import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.SubscriptionIdentity;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -42,6 +43,12 @@ class NoticeConsumerTest extends ClientTestBase {
     return ConsumeResponse.newBuilder().addBatches(batch).build();
   }
 
+  private static ConsumeResponse createIdentity() {
+    return ConsumeResponse.newBuilder()
+        .addSubscriptions(SubscriptionIdentity.newBuilder().setId(1))
+        .build();
+  }
+
   private long takeAcknowledgedVersion() throws InterruptedException {
     return cluster
         .consumers
@@ -64,6 +71,37 @@ class NoticeConsumerTest extends ClientTestBase {
       assertThat(takeAcknowledgedVersion()).isEqualTo(4);
       assertThat(versions).containsExactly(1L, 2L, 3L, 4L);
       assertThat(consumer.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void nodeWhoseStreamsEndBeforeAnyBatchIsNotConnected() throws Exception {
+    cluster.ignoresConsumerProbes = true;
+    try (NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions)) {
+      cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+      var stream = cluster.consumers.takeExchange();
+      stream.respond(createIdentity());
+      while (consumer.getSubscriptionIds().isEmpty()) {
+        Thread.sleep(1);
+      }
+      assertThat(consumer.getConnectedNodeIds()).isEmpty();
+
+      stream.respond(createNotices(1, 1));
+      assertThat(takeAcknowledgedVersion()).isEqualTo(1);
+      assertThat(consumer.getConnectedNodeIds()).containsExactly(stream.nodeId());
+    }
+  }
+
+  @Test
+  void probeResponseShowsThatAnIdleNodeIsConnectedAgain() throws Exception {
+    try (NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions)) {
+      cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+      var stream = cluster.consumers.takeExchange();
+      stream.respond(createIdentity());
+      while (consumer.getConnectedNodeIds().isEmpty()) {
+        Thread.sleep(1);
+      }
+      assertThat(consumer.getConnectedNodeIds()).containsExactly(stream.nodeId());
     }
   }
 
