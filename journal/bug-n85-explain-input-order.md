@@ -8,6 +8,6 @@
 
 **Fix.** A result has `read_order` if the reads did not ascend. Both SDKs and the TypeScript example send it.
 
-**Cost.** A protocol field. A worker of 0.4.0 keeps the lease's order.
+**Cost.** A protocol field. A worker of 0.4.0 keeps the lease's order. So does a commit from before an upgrade, until its function runs again: 0.4.0 never recorded the order of the reads.
 
 **Test.** `test_explain_lists_inputs_in_the_order_of_the_reads` in the conformance suite, for both SDKs.
