@@ -390,7 +390,7 @@ public final class FactdClient implements AutoCloseable {
   }
 
   public Publisher createPublisher() {
-    return new Publisher(cluster, asyncClient);
+    return new Publisher(cluster, asyncClient, options.timeout());
   }
 
   /** Fails unfinished calls, stops consumers and closes the connections. */

@@ -3,7 +3,9 @@ package dev.factd.client;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Timers;
 import dev.factd.protocol.WriteResponse;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +27,20 @@ import org.jspecify.annotations.Nullable;
  * the other writes of one client to one key take effect in the order of the calls.
  */
 public final class Publisher {
+  private static final Duration REPLACEMENT_CHECK_INTERVAL = Duration.ofMillis(100);
+
   /**
    * {@code completion} completes first, so that no callback of {@code result} can block a flush.
+   * {@code publishNanos} is the time of the last replacement, with which the timeout starts again.
    */
   private record PendingValue(
-      CompletableFuture<Void> completion, CompletableFuture<WriteResponse> result) {}
+      CompletableFuture<Void> completion,
+      CompletableFuture<WriteResponse> result,
+      AtomicLong publishNanos) {}
 
   private final Cluster cluster;
   private final AsyncFactdClient client;
+  private final Duration timeout;
 
   private final Map<CompletableFuture<WriteResponse>, PendingValue> valuesByWrite =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -42,18 +51,23 @@ public final class Publisher {
   /** For each running flush, the failure that it will throw. Guarded by itself. */
   private final Set<AtomicReference<@Nullable Throwable>> flushFailures = new HashSet<>();
 
-  Publisher(Cluster cluster, AsyncFactdClient client) {
+  Publisher(Cluster cluster, AsyncFactdClient client, Duration timeout) {
     this.cluster = cluster;
     this.client = client;
+    this.timeout = timeout;
   }
 
   /** Returns the response to the write of this value, or of the later value that replaced it. */
   @SuppressWarnings("UndefinedEquals") // The map compares identities.
   public CompletableFuture<WriteResponse> publish(String key, ByteString value) {
     CompletableFuture<WriteResponse> write = client.publish(key, value);
-    PendingValue pending = new PendingValue(new CompletableFuture<>(), new CompletableFuture<>());
+    long nowNanos = System.nanoTime();
+    PendingValue pending =
+        new PendingValue(
+            new CompletableFuture<>(), new CompletableFuture<>(), new AtomicLong(nowNanos));
     PendingValue replaced = valuesByWrite.putIfAbsent(write, pending);
     if (replaced != null) {
+      replaced.publishNanos().set(nowNanos);
       return replaced.result();
     }
     var unused =
@@ -77,7 +91,9 @@ public final class Publisher {
 
   /**
    * Waits for every published value, then throws the first failure since the last flush. An unknown
-   * outcome takes precedence over other failures. Every flush that is running then throws too.
+   * outcome takes precedence over other failures. Every flush that is running then throws too. A
+   * value that is replaced during the wait, and is unfinished at the timeout, has an unknown
+   * outcome.
    */
   public void flush() {
     AtomicReference<@Nullable Throwable> flushFailure = new AtomicReference<>();
@@ -85,8 +101,14 @@ public final class Publisher {
       flushFailures.add(flushFailure);
     }
     try {
-      waitForValues();
+      boolean isFinished = waitForValues();
       moveFailureToFlushes();
+      if (!isFinished) {
+        flushFailure.accumulateAndGet(
+            new UnknownOutcomeException(
+                "flush timed out, and the newer values of a key may still be applied"),
+            Publisher::selectFailure);
+      }
     } finally {
       synchronized (flushFailures) {
         flushFailures.remove(flushFailure);
@@ -98,12 +120,24 @@ public final class Publisher {
     }
   }
 
-  private void waitForValues() {
-    CompletableFuture<?>[] completions =
-        List.copyOf(valuesByWrite.values()).stream()
-            .map(PendingValue::completion)
-            .toArray(CompletableFuture<?>[]::new);
-    cluster.await(() -> CompletableFuture.allOf(completions));
+  /** Returns false if a replacement has kept a value unfinished beyond the timeout. */
+  private boolean waitForValues() {
+    List<PendingValue> values = List.copyOf(valuesByWrite.values());
+    long startNanos = System.nanoTime();
+    CompletableFuture<Void> completion =
+        CompletableFuture.allOf(
+            values.stream().map(PendingValue::completion).toArray(CompletableFuture<?>[]::new));
+    cluster.await(() -> Timers.completeAtTimeout(completion, timeout));
+    while (!completion.isDone()) {
+      for (PendingValue value : values) {
+        if (!value.completion().isDone() && value.publishNanos().get() - startNanos > 0) {
+          return false;
+        }
+      }
+      // The other values are at their own timeouts, and may have a definite outcome.
+      cluster.await(() -> Timers.completeAtTimeout(completion, REPLACEMENT_CHECK_INTERVAL));
+    }
+    return true;
   }
 
   private void moveFailureToFlushes() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -116,6 +117,25 @@ class WriteBacklogTest extends ClientTestBase {
     put.get();
 
     assertThat(listIndexes()).isSorted().endsWith(VALUE_COUNT - 1, 100, 101);
+  }
+
+  @Test
+  void replacementOfAWaitingValueDoesNotExtendAFlush() throws Exception {
+    holdWrites();
+    FactdClient client = connectWithoutTimeout(2);
+    // This value fills the backlog, and has no timeout, so the next values of its key wait.
+    var unused = client.createPublisher().publish("rate", createValue(0, 0));
+    Publisher publisher = client.withTimeout(Duration.ofMillis(500)).createPublisher();
+    unused = publisher.publish("rate", createValue(1, 0));
+
+    CompletableFuture<Void> flush =
+        CompletableFuture.runAsync(publisher::flush).orTimeout(30, TimeUnit.SECONDS);
+    while (!flush.isDone()) {
+      unused = publisher.publish("rate", createValue(2, 0));
+      Thread.sleep(1);
+    }
+
+    assertThatThrownBy(flush::join).hasCauseInstanceOf(FactdException.class);
   }
 
   @Test

@@ -35,9 +35,14 @@ public final class Timers {
 
   /** Waits until {@code termination} completes in any way, or until {@code timeout} has passed. */
   public static void awaitTermination(CompletableFuture<Void> termination, Duration timeout) {
-    CompletableFuture<Void> bounded = termination.exceptionally(error -> null);
+    completeAtTimeout(termination, timeout).join();
+  }
+
+  /** Returns a future that succeeds when {@code future} completes, or after {@code timeout}. */
+  public static CompletableFuture<Void> completeAtTimeout(
+      CompletableFuture<Void> future, Duration timeout) {
+    CompletableFuture<Void> bounded = future.exceptionally(error -> null);
     Future<?> timer = schedule(() -> bounded.complete(null), timeout.toNanos());
-    bounded.join();
-    timer.cancel(false);
+    return bounded.thenRun(() -> timer.cancel(false));
   }
 }
