@@ -7,7 +7,7 @@ but the directory had data, so it did. No write was lost. A single node, and thr
 
 **Cause.** A node without a layout counts as new, and only a member that has not restarted may admit it.
 
-**Fix.** The log and the manual name a remedy without an epoch: the file is the same on all nodes, so another member's copy serves. The wait itself stays.
+**Fix.** The log, `factd status` and the manual name a remedy without an epoch: the file is the same on all nodes, so another member's copy serves. The wait itself stays.
 Accepting the layout of a restarted node would let nodes that a recovery has dropped count this one for their quorum.
 A refusal to start would be worse: beside a running member, the node recovers by itself.
 

@@ -59,7 +59,7 @@ final class LayoutExchange {
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "
           + nodeIdsWithData
-          + " have restarted, so none can confirm that they are still members; unless --force-members has dropped them, start this node with --trust-disk";
+          + " have restarted, so none can confirm that they are still members; unless --force-members has dropped them, start this node with --trust-disk if its disk was lost, or else, if it logs 'No layout file is intact', stop it and copy the file 'layout' from a member";
     }
     return config.initialNodes().isEmpty()
         ? "waiting for 'factd node add'"

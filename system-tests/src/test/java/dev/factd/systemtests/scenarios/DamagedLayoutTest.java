@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
+import dev.factd.systemtests.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,12 @@ class DamagedLayoutTest {
       waitUntil(
           "the node names the remedy",
           () -> node.getProcess().readLogTail().contains("copy the file 'layout' of a member"));
+      waitUntil(
+          "status names the remedy",
+          () ->
+              CommandResult.runFactd("status", "--endpoints=" + node.getEndpoint())
+                  .output()
+                  .contains("copy the file 'layout' from a member"));
 
       node.kill();
       Files.write(
