@@ -79,8 +79,10 @@ public final class Outbox {
     this.log = log;
   }
 
-  /** Returns the version of the shard's last commit or delete. */
-  /** Any thread may call it. A log entry applies its facts before its notices. */
+  /**
+   * Returns the version of the shard's last commit or delete. Any thread may call it. A log entry
+   * applies its facts before its notices.
+   */
   public long getLastVersion() {
     return lastVersion;
   }
