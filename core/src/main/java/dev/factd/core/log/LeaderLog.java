@@ -140,8 +140,11 @@ public final class LeaderLog {
   }
 
   public boolean isFull() {
-    return bytesInFlight + entry.getLength() + notices.getByteCount()
-        >= listener.getMaxBytesInFlight();
+    return getUnappliedBytes() >= listener.getMaxBytesInFlight();
+  }
+
+  public long getUnappliedBytes() {
+    return bytesInFlight + entry.getLength() + notices.getByteCount();
   }
 
   public NoticeBatcher getNotices() {

@@ -127,7 +127,7 @@ public final class LeaderLookups {
         break;
       }
     }
-    engine.applyDefinitionChange(hash);
+    engine.applyStatusChange(hash);
     readCounts.raiseCount(hash, 1);
     if (!tryFinish(hash, waiter, now)) {
       waiters.add(waiter);

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link LeaderLookups} needs from the rest of its shard's leader. Runs on the shard loop. */
 public interface RepairEngine {
-  /** Logs the root log's last redefinition or delete of the fact, if the shard has not yet. */
-  void applyDefinitionChange(long factHash);
+  /** Logs the root log's last redefinition or delete of the fact, if its status depends on that. */
+  void applyStatusChange(long factHash);
 
   /** Returns whether a write of the fact is logged or about to be, and has not applied yet. */
   boolean isWritePending(long factHash);

@@ -142,6 +142,31 @@ public final class Definitions {
     return row.valueVersion();
   }
 
+  /**
+   * Like {@link #applyDefinitionChange}, but leaves a row that does not change the result of a
+   * lookup to {@link StaleFinder} while the log is full.
+   */
+  public void applyStatusChange(long hash) {
+    if (!term.log().isFull() || mayChangeStatus(hash)) {
+      applyDefinitionChange(hash);
+    }
+  }
+
+  /** A redefined fact keeps its version and value, and its closure already shows it as stale. */
+  private boolean mayChangeStatus(long hash) {
+    RootRecord row = term.evidence().getRecord(hash);
+    if (row == null) {
+      return false;
+    }
+    FactRecord record = term.log().getLatest(hash);
+    Task task = tasks.get(hash);
+    return row.isDeleted()
+        || record == null
+        || !record.hasValue()
+        || record.getDefinitionRevision() < row.deletedRevision()
+        || (task != null && task.getFailure() != null);
+  }
+
   private void applyRow(long hash, RootRecord row) {
     byte[] key = row.key().toByteArray();
     if (router.getShard(InputRef.of(KeyHash.FACT, key)) != term.shard()) {

@@ -26,6 +26,11 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public void applyStatusChange(long factHash) {
+    leader.repairs.getDefinitions().applyStatusChange(factHash);
+  }
+
+  @Override
   public boolean isWritePending(long factHash) {
     leader.log.expedite(factHash);
     return leader.log.isPending(factHash);

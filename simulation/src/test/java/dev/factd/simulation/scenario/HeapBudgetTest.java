@@ -1,5 +1,6 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
@@ -11,6 +12,7 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.RepairProgress;
@@ -343,26 +345,108 @@ class HeapBudgetTest {
 
   @Test
   void largeFactsAreRedefinedInStepsThatFitTheLog() {
-    assertRewritesFitTheLog(
-        (context, keys) -> {
-          WriteRequest.Builder request = WriteRequest.newBuilder();
-          for (String key : keys) {
-            request.addChangesBuilder().setRedefineFact(context.catalog.getInitialDefinition(key));
-          }
-          var _ = context.getApi(0).write(context.writer.assignWriteId(request));
-        });
+    assertRewritesFitTheLog(HeapBudgetTest::startRedefinition);
+  }
+
+  @Test
+  void lookupOfRedefinedLargeFactsAddsNothingToAFullLog() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitLargeFacts(context);
+      long version = context.lookupFact(0, keys.getLast()).getVersion();
+      Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
+      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER, TestCluster.SHARD_GROUP));
+      startRedefinition(context, keys);
+      context.runFor(100);
+      long lastIndex = leader.getLastPosition().index();
+
+      List<CompletableFuture<LookupResult>> results =
+          keys.stream().map(key -> context.startLookup(0, key, 0)).toList();
+      context.runFor(100);
+
+      assertThat(leader.getLastPosition().index()).isEqualTo(lastIndex);
+      assertThat(results.getLast())
+          .isCompletedWithValueMatching(result -> result.getVersion() == version);
+      context.network.releaseMessages();
+      assertThat(results)
+          .allMatch(result -> context.waitFor(result).getStatus() == FACT_STATUS_STALE);
+    }
+  }
+
+  @Test
+  void lookupSeesADeleteWhileTheLogIsFull() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitLargeFacts(context);
+      WriteRequest.Builder request = createRedefinition(context, keys.subList(1, keys.size()));
+      request.addChangesBuilder().setDeleteFact(keys.getFirst());
+      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER, TestCluster.SHARD_GROUP));
+      var _ = context.getApi(0).write(context.writer.assignWriteId(request));
+      context.runFor(100);
+
+      CompletableFuture<LookupResult> result = context.startLookup(0, keys.getFirst(), 0);
+      context.runFor(100);
+      context.network.releaseMessages();
+
+      assertThat(context.waitFor(result).getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
+    }
+  }
+
+  /** A step of the scan logs 2 MiB, and starts only while the log has less than its 2 MiB. */
+  @Test
+  void newLeaderLogsRedefinitionsOfLargeFactsInSteps() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitLargeFacts(context);
+      context.network.dropMessages(TestCluster.matchNode(SHARD_LEADER, TestCluster.SHARD_GROUP));
+      startRedefinition(context, keys);
+      context.runFor(100);
+      List<Replica> replicas =
+          Stream.of(0, 1).map(id -> context.getReplica(id, TestCluster.SHARD_GROUP)).toList();
+      long firstIndex = replicas.getFirst().getAppliedIndex();
+      LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
+
+      context.cluster.crashNode(SHARD_LEADER);
+      context.waitUntil(
+          () -> {
+            replicas.forEach(
+                replica -> maxUnappliedCount.accumulate(countUnappliedEntries(replica)));
+            return replicas.getFirst().getAppliedIndex() > firstIndex + keys.size();
+          });
+
+      assertThat(maxUnappliedCount.get()).isLessThanOrEqualTo(Math.ceilDiv(4 << 20, VALUE_BYTES));
+    }
+  }
+
+  private static void startRedefinition(TestCluster context, List<String> keys) {
+    var _ =
+        context.getApi(0).write(context.writer.assignWriteId(createRedefinition(context, keys)));
+  }
+
+  private static WriteRequest.Builder createRedefinition(TestCluster context, List<String> keys) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    for (String key : keys) {
+      request.addChangesBuilder().setRedefineFact(context.catalog.getInitialDefinition(key));
+    }
+    return request;
+  }
+
+  private static long countUnappliedEntries(Replica replica) {
+    return replica.getLastPosition().index() - replica.getAppliedIndex();
   }
 
   /** Each record fills an entry, and the log may have 2 MiB of unapplied entries. */
+  private static List<String> commitLargeFacts(TestCluster context) {
+    context.putEvidence("rate", 1);
+    List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
+    ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+    keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+    worker.close();
+    setHeapBytes(context, 64 << 20);
+    return keys;
+  }
+
   private static void assertRewritesFitTheLog(
       BiConsumer<TestCluster, List<String>> rewriteStarter) {
     try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
-      context.putEvidence("rate", 1);
-      List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
-      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
-      keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
-      worker.close();
-      setHeapBytes(context, 64 << 20);
+      List<String> keys = commitLargeFacts(context);
       Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
       long firstIndex = leader.getLastPosition().index();
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
@@ -370,8 +454,7 @@ class HeapBudgetTest {
       rewriteStarter.accept(context, keys);
       context.waitUntil(
           () -> {
-            maxUnappliedCount.accumulate(
-                leader.getLastPosition().index() - leader.getAppliedIndex());
+            maxUnappliedCount.accumulate(countUnappliedEntries(leader));
             return leader.getAppliedIndex() >= firstIndex + keys.size();
           });
 

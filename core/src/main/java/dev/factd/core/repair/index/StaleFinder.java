@@ -7,6 +7,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ReadBatch;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.Pages;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -270,8 +271,8 @@ public final class StaleFinder {
     LongArrayList page = new LongArrayList();
     switch (scanPhase) {
       case ROOT_ROWS -> {
-        scanCursor = term.evidence().collectPage(KeyHash.FACT, scanCursor, STEP_SIZE, page);
-        page.forEach(listener::onDefinitionChange);
+        long pageEnd = term.evidence().collectPage(KeyHash.FACT, scanCursor, STEP_SIZE, page);
+        scanCursor = Pages.visitPage(page, pageEnd, this::scanRootRow);
       }
       case SEGMENTS -> {
         RecordTable segments = term.store().getSegments().getTable();
@@ -301,6 +302,13 @@ public final class StaleFinder {
             case FACTS, DONE -> ScanPhase.DONE;
           };
     }
+  }
+
+  /** Returns the bytes that it logged. A redefinition logs the whole record, with its value. */
+  private int scanRootRow(long factHash) {
+    long previousBytes = term.log().getUnappliedBytes();
+    listener.onDefinitionChange(factHash);
+    return (int) (term.log().getUnappliedBytes() - previousBytes);
   }
 
   private void scanFact(FactRecord record) {
