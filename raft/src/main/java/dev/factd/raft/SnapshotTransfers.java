@@ -58,7 +58,9 @@ final class SnapshotTransfers {
                       .setData(UnsafeByteOperations.unsafeWrap(chunk))
                       .build());
             }
-            if (request.getOffset() == 0 && directory.isCurrentDamaged()) {
+            // A download that gets no bytes resumes at the same offset.
+            boolean isChunkMissing = chunk == null || !chunk.hasRemaining();
+            if ((request.getOffset() == 0 || isChunkMissing) && directory.isCurrentDamaged()) {
               thread.execute(damageHandler);
             }
           } catch (IOException e) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -204,19 +205,7 @@ class DamageTest {
   @Test
   void leaderReplacesItsDamagedSnapshot() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
-      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);
-      cluster.startVoters();
-      cluster.moveLeadership(0);
-      cluster.commitUntilLogIsCompacted(0);
-      // After this restart, no snapshot is due or being saved.
-      cluster.crashNodes(0, 1, 2);
-      cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(1 << 30);
-      cluster.startVoters();
-      cluster.moveLeadership(0);
-      cluster.waitForConvergence();
-      cluster.crashNodes(2);
-      cluster.wipeDisk(2);
-      Path damagedFile = cluster.listFiles(0, "snapshot").getLast();
+      Path damagedFile = wipeFollowerAfterCompaction(cluster);
       flipByte(damagedFile, 500);
 
       cluster.startNodes(2);
@@ -224,6 +213,49 @@ class DamageTest {
       cluster.waitForConvergence();
       await().until(() -> !cluster.listFiles(0, "snapshot").getLast().equals(damagedFile));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderReplacesASnapshotThatIsTruncatedOrDeletedDuringItsDownload(boolean isDeleted)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      Path damagedFile = wipeFollowerAfterCompaction(cluster);
+      FrameHolder frames = new FrameHolder();
+      frames.holdFrames(
+          frame -> frame.getMessage() instanceof ChunkRequest request && request.getOffset() > 0);
+      cluster.frameInterceptor = frames;
+      // Each chunk has 5,000 bytes.
+      cluster.settings = cluster.settings.withSnapshotBytesPerSecond(100_000);
+      cluster.startNodes(2);
+      await().until(() -> frames.isHolding(_ -> true));
+
+      if (isDeleted) {
+        Files.delete(damagedFile);
+      } else {
+        Files.write(damagedFile, new byte[0]);
+      }
+      frames.releaseFrames();
+
+      cluster.waitForConvergence();
+    }
+  }
+
+  /** Leaves node 2 stopped, and returns the snapshot file of the leader, which is node 0. */
+  private static Path wipeFollowerAfterCompaction(TestCluster cluster) throws IOException {
+    cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(10_000);
+    cluster.startVoters();
+    cluster.moveLeadership(0);
+    cluster.commitUntilLogIsCompacted(0);
+    // After this restart, no snapshot is due or being saved.
+    cluster.crashNodes(0, 1, 2);
+    cluster.settings = cluster.settings.withMinimumSnapshotLogBytes(1 << 30);
+    cluster.startVoters();
+    cluster.moveLeadership(0);
+    cluster.waitForConvergence();
+    cluster.crashNodes(2);
+    cluster.wipeDisk(2);
+    return cluster.listFiles(0, "snapshot").getLast();
   }
 
   /** A shard that continues from the files of a lost split is new to the layout. */
