@@ -27,9 +27,4 @@ Smaller requests alone: each has at least one entry.
 
 **Cost.** On such a heap, a group sends a follower about 1 MiB in each round trip instead of 9 MiB or more, so a catch-up over a long link is slower.
 
-**Left.** An independent tester (a model) found two bugs after the fix.
-
-- With values of 1 MiB, a catch-up still exhausted 512 MiB in two of two runs, because a request has at least one record.
-  `FollowerBatcherTest.unansweredRequestsOfANodeFitASixteenthOfASmallHeap` is expected to fail. It checks the limit, and does not reproduce the exit.
-- The fix costs availability. In storms of 20 KB values, 2 of 360 keys of lookups were refused at a round trip of 150 ms, and 60 of 332 at 600 ms. Without the fix, none was.
-  Lowering a shard's uncommitted entries from 32 to 3 MiB did not cure it: 36 of 368 were still refused at 600 ms. The fix stays, because an exit of the node is worse.
+**Later.** An independent tester (a model) found that [values of 1 MiB](bug-catch-up-of-large-values-exhausts-heap.md) still exhausted the heap, and that this fix [got lookups refused](bug-small-batches-delay-lookups.md).

@@ -2,8 +2,8 @@ package dev.factd.consensus;
 
 /**
  * The size at which a batch of operations ends its log entry, and a batch of entries its append
- * request. Each group has a fixed number of such batches in memory, so their size depends on the
- * heap. See journal/bug-catch-up-exhausts-full-heap.md.
+ * request. Each group has several such batches in memory, so their size depends on the heap. See
+ * journal/bug-catch-up-exhausts-full-heap.md.
  */
 public final class BatchLimit {
   private static final long MIN_LARGE_HEAP_BYTES = 2L << 30;
@@ -19,6 +19,10 @@ public final class BatchLimit {
   private BatchLimit() {}
 
   public static int selectBytes(long heapBytes) {
-    return heapBytes < MIN_LARGE_HEAP_BYTES ? SMALL_HEAP_BATCH_BYTES : LARGE_HEAP_BATCH_BYTES;
+    return isSmallHeap(heapBytes) ? SMALL_HEAP_BATCH_BYTES : LARGE_HEAP_BATCH_BYTES;
+  }
+
+  public static boolean isSmallHeap(long heapBytes) {
+    return heapBytes < MIN_LARGE_HEAP_BYTES;
   }
 }

@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.BatchLimit;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * call the methods; the fields that are not volatile belong to the executor.
  */
 final class Delivery {
-  /** The limit of bytes that are with the executor but not yet applied. */
-  private static final int MAX_PENDING_BYTES = 16 << 20;
+  /** The limit of unapplied bytes that the executor has, in units of {@link BatchLimit}. */
+  private static final int MAX_PENDING_BATCH_COUNT = 16;
 
   static final long STOP_POLL_MILLIS = 50;
 
@@ -28,7 +29,8 @@ final class Delivery {
   private final boolean needsCurrentFollowers;
   private final Executor executor;
   private final GroupThread thread;
-  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+  private final int maxPendingBytes;
+  private final Semaphore pendingBytes;
 
   private volatile long reportedIndex;
   private LogPosition appliedPosition = LogPosition.EMPTY;
@@ -37,7 +39,9 @@ final class Delivery {
   private volatile boolean isCaughtUp;
   private volatile @Nullable Members reportedMembers;
 
-  Delivery(GroupDefinition definition, GroupThread thread) {
+  Delivery(GroupDefinition definition, GroupThread thread, long heapBytes) {
+    maxPendingBytes = MAX_PENDING_BATCH_COUNT * BatchLimit.selectBytes(heapBytes);
+    pendingBytes = new Semaphore(maxPendingBytes);
     stateMachine = definition.stateMachine();
     needsCurrentFollowers = stateMachine.needsCurrentFollowers();
     executor = definition.executor();
@@ -60,7 +64,7 @@ final class Delivery {
 
   /** Applies a batch of {@code batchBytes}. Blocks while the executor is too far behind. */
   void applyEntries(List<Entry> entries, int batchBytes) throws InterruptedException {
-    int permitCount = Math.min(batchBytes, MAX_PENDING_BYTES);
+    int permitCount = Math.min(batchBytes, maxPendingBytes);
     while (!pendingBytes.tryAcquire(permitCount, STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       if (thread.isStopped()) {
         return;

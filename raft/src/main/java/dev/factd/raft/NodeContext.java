@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * What the replicas of one node share.
@@ -27,8 +28,19 @@ record NodeContext(
     Semaphore earlySnapshotPermit,
     AtomicLong entryLossExpiryNanos,
     TickInterval tickInterval,
+    IntSupplier replicaCount,
     Executor backgroundThreads,
     Consumer<Throwable> fatalErrorHandler) {
+  private static final int CATCH_UP_HEAP_DIVISOR = 32;
+  private static final long MIN_CATCH_UP_BYTES = 1 << 20;
+
+  /** Returns the bytes of committed entries that a replica may have in flight to one follower. */
+  long getMaxCatchUpBytes() {
+    return Math.max(
+        MIN_CATCH_UP_BYTES,
+        settings.heapBytes() / CATCH_UP_HEAP_DIVISOR / Math.max(1, replicaCount.getAsInt()));
+  }
+
   NodeContext withoutOverride() {
     return withOverride(RecoveryOverride.NONE);
   }
@@ -44,6 +56,7 @@ record NodeContext(
         earlySnapshotPermit,
         entryLossExpiryNanos,
         tickInterval,
+        replicaCount,
         backgroundThreads,
         fatalErrorHandler);
   }

@@ -91,6 +91,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             new Semaphore(1),
             new AtomicLong(System.nanoTime()),
             new TickInterval(),
+            groups::size,
             backgroundThreads,
             fatalErrorHandler);
     LibrarySetup.registerNode(nodeId);

@@ -15,6 +15,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.StateMachine;
+import dev.factd.raft.jraft.ByteLimitedRaftOptions;
 import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.jraft.ReplicatorMonitor;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
@@ -75,7 +76,7 @@ final class Replica {
             isReplaceable(context, definition));
     channel = new GroupChannel(definition.groupId(), context.transport(), thread);
     node = new RaftNode(definition.groupId(), context.nodeId());
-    delivery = new Delivery(definition, thread);
+    delivery = new Delivery(definition, thread, settings.heapBytes());
     leadership = new Leadership(context.nodeId(), node, channel, delivery, thread);
     snapshotter =
         new Snapshotter(context, definition.stateMachine(), storage.snapshots(), delivery, thread);
@@ -286,6 +287,13 @@ final class Replica {
     options.setSharedStepDownTimer(true);
     options.setSharedSnapshotTimer(true);
     options.setSharedTimerPool(true);
+    if (BatchLimit.isSmallHeap(context.settings().heapBytes())) {
+      options.setRaftOptions(
+          new ByteLimitedRaftOptions(
+              node,
+              context::getMaxCatchUpBytes,
+              definition.stateMachine().needsCurrentFollowers()));
+    }
     // Storage always syncs, and Frame and EntryCodec carry a CRC32C in place of SOFAJRaft's CRC64.
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setMaxElectionDelayMs(500);

@@ -8,6 +8,8 @@ import dev.factd.consensus.Members;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,43 @@ class LaggingMemberTest {
 
       cluster.waitForConvergence();
       assertThat(maxRequestBytes.get()).isEqualTo(expectedEntryCount * 20_000L);
+    }
+  }
+
+  /** The node has one replica, whose committed requests may take 1/32 of a small heap. */
+  @ParameterizedTest
+  @CsvSource({"64, 1048576, 2", "64, 100000, 21", "64, 100, 9", "2048, 100000, 9"})
+  void bytesLimitTheRequestsToALaggingFollowerOnASmallHeap(
+      long heapMib, int valueBytes, int expectedRequestCount) throws Exception {
+    try (TestCluster cluster = startCluster(heapMib << 20)) {
+      Set<Long> requestIndexes = holdEntriesTo(2);
+
+      for (int count = 0; count < expectedRequestCount + 4; count++) {
+        cluster.commitValues(1, valueBytes);
+      }
+
+      await().until(() -> requestIndexes.size() >= expectedRequestCount);
+      assertThat(requestIndexes).hasSize(expectedRequestCount);
+      frames.releaseFrames();
+      cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void smallHeapSendsNineMibOfUncommittedEntriesInOneRoundTrip() throws Exception {
+    try (TestCluster cluster = startCluster(64 << 20)) {
+      Set<Long> requestIndexes = holdEntriesTo(1, 2);
+      int leaderId = cluster.waitForLeader();
+
+      for (int count = 0; count < 80; count++) {
+        cluster.appendValue(leaderId, cluster.getLeaderTerm(leaderId), "x".repeat(128 << 10));
+      }
+
+      await().until(() -> requestIndexes.size() >= 72);
+      assertThat(requestIndexes).hasSize(72);
+      frames.releaseFrames();
+      cluster.commitMarker("last");
+      cluster.waitForConvergence();
     }
   }
 
@@ -146,7 +185,12 @@ class LaggingMemberTest {
   }
 
   private TestCluster startCluster() throws IOException {
+    return startCluster(Runtime.getRuntime().maxMemory());
+  }
+
+  private TestCluster startCluster(long heapBytes) throws IOException {
     TestCluster cluster = new TestCluster(directory, 3);
+    cluster.settings = cluster.settings.withHeapBytes(heapBytes);
     cluster.frameInterceptor = frames;
     cluster.startVoters();
     cluster.moveLeadership(0);
@@ -155,12 +199,20 @@ class LaggingMemberTest {
     return cluster;
   }
 
-  private void holdEntriesTo(int nodeId) {
+  /** Returns a live set of the held requests' {@code prevLogIndex} values. */
+  private Set<Long> holdEntriesTo(Integer... nodeIds) {
+    Set<Long> requestIndexes = ConcurrentHashMap.newKeySet();
     frames.holdFrames(
-        frame ->
-            frame.getReceiverId() == nodeId
-                && frame.getMessage() instanceof AppendEntriesRequest request
-                && request.getEntriesCount() > 0);
+        frame -> {
+          if (List.of(nodeIds).contains(frame.getReceiverId())
+              && frame.getMessage() instanceof AppendEntriesRequest request
+              && request.getEntriesCount() > 0) {
+            requestIndexes.add(request.getPrevLogIndex());
+            return true;
+          }
+          return false;
+        });
+    return requestIndexes;
   }
 
   private static void waitForMembers(TestCluster cluster, Members target, Members expected) {

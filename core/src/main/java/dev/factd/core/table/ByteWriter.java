@@ -11,11 +11,19 @@ public final class ByteWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private byte[] bytes = new byte[256];
+  private static final int INITIAL_CAPACITY = 256;
+
+  private byte[] bytes = new byte[INITIAL_CAPACITY];
   private int length;
+  // Each shard has several writers, which must not all keep the capacity for a large value.
+  private boolean hasGrownForLargeValue;
 
   public int getLength() {
     return length;
+  }
+
+  int getCapacity() {
+    return bytes.length;
   }
 
   public ByteWriter writeVarint(long value) {
@@ -59,12 +67,18 @@ public final class ByteWriter {
   public byte[] takeBytes() {
     byte[] result = Arrays.copyOf(bytes, length);
     length = 0;
+    if (hasGrownForLargeValue) {
+      hasGrownForLargeValue = false;
+      bytes = new byte[INITIAL_CAPACITY];
+    }
     return result;
   }
 
   private void reserve(int count) {
     if (bytes.length - length < count) {
-      bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + count));
+      hasGrownForLargeValue |= count >= MemorySize.HUGE_ARRAY_BYTES;
+      // The few bytes that follow a large value should not double the capacity.
+      bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + count + count / 64));
     }
   }
 }

@@ -90,13 +90,20 @@ final class RecordHeap {
   private int pageCount;
   private int largeCount;
   private long largeBytes;
+  private long hugeArrayBytes;
   private long liveCellBytes;
   // The size classes that have a current page.
   private int sizeClassCount;
   private int evacuatingCount;
 
   MemorySize getMemorySize() {
-    return new MemorySize(largeBytes, (long) pageCount * PAGE_BYTES);
+    return new MemorySize(largeBytes, (long) pageCount * PAGE_BYTES, hugeArrayBytes);
+  }
+
+  /** {@code byteCount} is the length of one array, and negative if that is freed. */
+  private void addLargeBytes(int byteCount) {
+    largeBytes += byteCount;
+    hugeArrayBytes += Math.abs(byteCount) >= MemorySize.HUGE_ARRAY_BYTES ? byteCount : 0;
   }
 
   /** Copies a non-empty array, and returns its non-zero handle. */
@@ -202,7 +209,7 @@ final class RecordHeap {
 
   void free(long handle) {
     if (handle < 0) {
-      largeBytes -= largeArrays[(int) handle].length;
+      addLargeBytes(-largeArrays[(int) handle].length);
       largeArrays[(int) handle] = new byte[0];
       freeLargeIndexes.push((int) handle);
       return;
@@ -356,7 +363,7 @@ final class RecordHeap {
     }
     byte[][] arrays = largeArrays;
     arrays[index] = bytes;
-    largeBytes += bytes.length;
+    addLargeBytes(bytes.length);
     return Long.MIN_VALUE | index;
   }
 }

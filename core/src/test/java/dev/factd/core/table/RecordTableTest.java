@@ -69,6 +69,19 @@ class RecordTableTest {
   }
 
   @Test
+  void countsTheBytesOfHugeRecordsSeparately() {
+    RecordTable table = new RecordTable(4);
+    table.put(getHash(0), new byte[100_000]);
+    table.put(getHash(1), new byte[300_000]);
+    table.put(getHash(2), new byte[400_000]);
+    table.put(getHash(2), new byte[500_000]);
+    table.remove(getHash(1));
+
+    assertThat(table.getMemorySize().heapBytes()).isEqualTo(600_000);
+    assertThat(table.getMemorySize().hugeArrayBytes()).isEqualTo(500_000);
+  }
+
+  @Test
   void largeTableKeepsEveryRecordThroughPartitioningAndGrowth() {
     RecordTable table = new RecordTable(0);
     int count = 1_000_000;

@@ -20,6 +20,14 @@ final class PrivateMembers {
     }
   }
 
+  static Class<?> findNestedClass(Class<?> owner, String name) {
+    try {
+      return Class.forName(owner.getName() + "$" + name);
+    } catch (ClassNotFoundException e) {
+      throw new LinkageError(owner.getName() + " has no class " + name, e);
+    }
+  }
+
   static Method findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
     try {
       Method method = owner.getDeclaredMethod(name, parameterTypes);

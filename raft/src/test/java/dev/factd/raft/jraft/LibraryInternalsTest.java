@@ -14,7 +14,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Fails if an upgrade of SOFAJRaft changes code whose undocumented behavior factd relies on. */
 class LibraryInternalsTest {
   @ParameterizedTest
-  @ValueSource(classes = {RaftNode.class, LearnerPromotion.class, ReplicatorMonitor.class})
+  @ValueSource(
+      classes = {
+        RaftNode.class,
+        LearnerPromotion.class,
+        ReplicatorMonitor.class,
+        ByteLimitedRaftOptions.class
+      })
   void findsEveryPrivateMember(Class<?> user) {
     LibrarySetup.setProperties();
     assertThatCode(() -> MethodHandles.lookup().ensureInitialized(user)).doesNotThrowAnyException();
@@ -31,10 +37,11 @@ core.NodeImpl$ConfigurationCtx | a3c7ede30f20 | the joint configurations that Re
 core.BallotBox | 7b1119230c0e | the commit index and the ballots in RaftNode
 core.FSMCallerImpl | d3c3c9f5157d | RaftNode.hasApplyCapacity and the order of the callbacks in Applier
 core.ReadOnlyServiceImpl | d943351a458c | its early shutdown in RaftNode.completeInit
-core.Replicator | 7037672e7399 | the fields and methods in ReplicatorMonitor and LearnerPromotion
+core.Replicator | 7037672e7399 | the fields and methods in ReplicatorMonitor, LearnerPromotion and ByteLimitedRaftOptions
 core.ReplicatorGroupImpl | 86d18c78d426 | RaftNode.listReplicators
 storage.impl.LogManagerImpl | 0b6bea714d84 | RaftNode.appendAll and AppendRequests
 storage.snapshot.SnapshotExecutorImpl | 1d5b91741922 | RaftNode.handleInstallSnapshot
+util.ThreadId | 649a698c3ed0 | the lock in ByteLimitedRaftOptions
 util.ThreadPoolsFactory | c76cee951051 | GroupPool
 util.Utils | ab4664470767 | the pool sizes in LibrarySetup
 NodeManager | 5c31c085bb6e | LibrarySetup.registerNode

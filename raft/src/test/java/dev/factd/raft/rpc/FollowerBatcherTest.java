@@ -1,6 +1,5 @@
 package dev.factd.raft.rpc;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -12,14 +11,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 leads. The followers acknowledge entry 1 in the order of their ids. */
 class FollowerBatcherTest implements FollowerBatcher.Sender {
@@ -123,17 +120,6 @@ class FollowerBatcherTest implements FollowerBatcher.Sender {
     assertThat(calls)
         .map(call -> call.request.getEntriesCount())
         .containsExactly(1, FollowerBatcher.MAX_REQUEST_COUNT);
-  }
-
-  /** A node with 512 MiB of heap leads nine shards. Each request has a value of 1 MiB. */
-  @Test
-  @ExpectedToFail(
-      value = "The limit of requests applies to each group, whatever the heap",
-      withExceptions = OpenBugException.class)
-  void unansweredRequestsOfANodeFitASixteenthOfASmallHeap() {
-    int unansweredMib = 9 * FollowerBatcher.MAX_REQUEST_COUNT;
-
-    assertBugIsFixed(() -> assertThat(unansweredMib).isLessThanOrEqualTo(512 / 16));
   }
 
   @Test

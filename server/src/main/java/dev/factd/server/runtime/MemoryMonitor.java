@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  * Measures the process against its heap, direct memory and container limits. Runs on the node loop.
  */
 final class MemoryMonitor {
+  private static final long MAX_PAGE_BYTES = 32 << 20;
+  private static final int RESERVED_PAGE_COUNT = 5;
+
   /** Above this share of a limit, garbage might cause a refusal, or keep one from ending. */
   private static final double COLLECTION_UTILIZATION = 0.7;
 
@@ -78,8 +81,9 @@ final class MemoryMonitor {
       collectedHeapBytes = poolHeapBytes;
       otherHeapBytes = Math.max(0, poolHeapBytes - tableSize.heapBytes());
     }
-    long heapBytes = liveHeap.addSample(otherHeapBytes, System.nanoTime()) + tableSize.heapBytes();
-    long maxHeapBytes = otherHeapBytes + tableSize.heapBytes();
+    long recordBytes = tableSize.heapBytes() + computePageReserveBytes(tableSize);
+    long heapBytes = liveHeap.addSample(otherHeapBytes, System.nanoTime()) + recordBytes;
+    long maxHeapBytes = otherHeapBytes + recordBytes;
     long directBytes = directPool.getMemoryUsed();
     long offHeapLimitBytes =
         computeOffHeapLimitBytes(
@@ -97,6 +101,15 @@ final class MemoryMonitor {
         createLimit(
             MemoryLimit.Kind.KIND_DIRECT, directBytes + BUFFER_RESERVE_BYTES, directLimitBytes),
         createLimit(MemoryLimit.Kind.KIND_TOTAL, directBytes, offHeapLimitBytes));
+  }
+
+  /**
+   * ZGC puts huge arrays in pages of up to 1/32 of the heap, and needs several free ones while they
+   * are replaced. See journal/bug-catch-up-of-large-values-exhausts-heap.md.
+   */
+  private long computePageReserveBytes(MemorySize tableSize) {
+    long pageBytes = Math.min(heapLimitBytes / 32, MAX_PAGE_BYTES);
+    return Math.min(tableSize.hugeArrayBytes() / 2, RESERVED_PAGE_COUNT * pageBytes);
   }
 
   /** Garbage can fill twice the heap's soft limit, and the collector keeps that memory. */

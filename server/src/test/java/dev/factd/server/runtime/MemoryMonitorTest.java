@@ -65,4 +65,16 @@ class MemoryMonitorTest {
     assertThat(heap.getKind()).isEqualTo(MemoryLimit.Kind.KIND_HEAP);
     assertThat(heap.getUsedBytes()).isGreaterThanOrEqualTo(recordBytes);
   }
+
+  @Test
+  void hugeRecordsCountWithAReserveOfFivePages() {
+    // The records exceed what any collection has found, so no other bytes count.
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long recordBytes = 2 * heapBytes;
+
+    MemoryLimit heap =
+        new MemoryMonitor().measureMemory(new MemorySize(recordBytes, 0, recordBytes)).getFirst();
+
+    assertThat(heap.getUsedBytes() - recordBytes).isEqualTo(5 * Math.min(heapBytes / 32, 32 << 20));
+  }
 }
