@@ -65,6 +65,11 @@ final class TaskLimiter {
   // The facts before the cursor that the present pass has yet to check.
   private final LongArrayList page = new LongArrayList();
   private long cursor;
+  // Every pass could lack room at the same facts, and skip them. So a skip also starts a strict
+  // pass, which never skips a fact, and gets free room first.
+  private final LongArrayList strictPage = new LongArrayList();
+  private long strictCursor;
+  private boolean needsStrictPass;
   private long retryNanos;
   private boolean needsCauseRefresh;
   // The skipped facts whose last write has not applied. A pass misses a pending definition.
@@ -315,7 +320,30 @@ final class TaskLimiter {
     reportTaskCount(0);
   }
 
+  /** Returns the cursor of the next page, or 0 after the last one. */
+  private long loadPage(long pageCursor, LongArrayList hashes) {
+    long nextCursor = term.store().getTable().collectPage(pageCursor, PAGE_SIZE, hashes);
+    term.store().getTable().prefetchAll(hashes);
+    return nextCursor;
+  }
+
+  private void scanStrictPage() {
+    if (strictPage.isEmpty() && (strictCursor != 0 || needsStrictPass)) {
+      if (strictCursor == 0) {
+        needsStrictPass = false;
+      }
+      strictCursor = loadPage(strictCursor, strictPage);
+    }
+    for (; !strictPage.isEmpty(); strictPage.popLong()) {
+      FactRecord record = term.log().getLatest(strictPage.topLong());
+      if (record != null && !tryEnsureTask(record, StaleFinder.UNKNOWN_KEY, PASS_LEVEL)) {
+        return;
+      }
+    }
+  }
+
   private void scanPage() {
+    scanStrictPage();
     if (page.isEmpty()) {
       if (cursor == 0) {
         isPassRunning = true;
@@ -323,8 +351,7 @@ final class TaskLimiter {
         skippedFunctions = new LinkedHashSet<>();
         evictedFunctions.clear();
       }
-      cursor = term.store().getTable().collectPage(cursor, PAGE_SIZE, page);
-      term.store().getTable().prefetchAll(page);
+      cursor = loadPage(cursor, page);
     }
     for (; !page.isEmpty(); page.popLong()) {
       FactRecord record = term.log().getLatest(page.topLong());
@@ -334,6 +361,7 @@ final class TaskLimiter {
           return;
         }
         skipFact(record);
+        needsStrictPass = true;
       }
     }
     if (cursor != 0) {

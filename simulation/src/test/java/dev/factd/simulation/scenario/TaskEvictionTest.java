@@ -9,6 +9,7 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,10 +24,13 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More facts are FAILED or blocked than a node may have tasks. */
 class TaskEvictionTest {
@@ -500,6 +504,58 @@ class TaskEvictionTest {
 
       assertThat(getLastNotice(context, total).getVersion()).isGreaterThan(version);
     }
+  }
+
+  /** The fees keep exceeding their reserve, so no pass pauses at a quote that lacks room. */
+  @Test
+  void factsAmongFailingOnesAreRepairedWhileAnotherFunctionKeepsStartingPasses() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", INVALID_VALUE);
+      List<String> healthyKeys = IntStream.range(0, 60).mapToObj(index -> "flat/" + index).toList();
+      long computeNanos = 100_000_000;
+      healthyKeys.forEach(
+          key -> context.defineFact(key, new Program(FUNCTION, List.of(), 1_000, computeNanos)));
+      defineFacts(context, 400, new Program(FUNCTION, QUOTE.steps(), 1_000, computeNanos));
+      context.functionVersions.put("fee", 1);
+      Program fee = new Program("fee", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
+      IntStream.range(0, 16).forEach(index -> context.defineFact("fee/" + index, fee));
+      limitTasks(context);
+      context.electLeader(SHARD_GROUP, 0);
+      context.startWorker();
+
+      for (int vat = 0; vat < 600; vat++) {
+        context.putEvidence("vat", vat);
+        context.runFor(100);
+      }
+
+      assertThat(healthyKeys)
+          .allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The task of an evicted input has no backoff when a reader requests it again",
+      withExceptions = OpenBugException.class)
+  void failedInputKeepsItsBackoffWhileItsReadersExceedTheLimit() {
+    try (TestCluster context = new TestCluster(1)) {
+      for (int index = 0; index < 600; index++) {
+        context.defineFact("total/" + index, Key.ofFact("quote/" + index % 30));
+      }
+      commitQuotes(context, 30);
+      context.putEvidence("rate", INVALID_VALUE);
+      context.runFor(60_000);
+      int earlierRunCount = countLeases(context, "quote/0");
+
+      context.runFor(60_000);
+
+      int runCount = countLeases(context, "quote/0") - earlierRunCount;
+      assertBugIsFixed(() -> assertThat(runCount).isLessThanOrEqualTo(4));
+    }
+  }
+
+  private static int countLeases(TestCluster context, String key) {
+    return Collections.frequency(context.cluster.getHistory().getLeasedKeys(), key);
   }
 
   private static void defineLoop(TestCluster context, String key) {
