@@ -1,8 +1,8 @@
 # On Python 3.14, an interrupt of `publish` left a lock held
 
-**Found by** an independent tester (a model), with gRPC mocked, because no build of it for that version was available.
+**Found by** an independent tester (a model), on real processes.
 
-**Symptom.** 163 of 3,000 interrupts left a lock of the client held on 3.14.8, and none on 3.11. Closing the client would then wait for ever.
+**Symptom.** After one SIGINT in a loop of `publish`, 10 of 160 processes on 3.14.8 did not exit, and 7 last values were not stored. None of 80 hung on 3.11.
 
 **Cause.** That interpreter can run a signal handler after `with` has acquired a lock, and before the block is protected.
 
