@@ -195,9 +195,14 @@ public final class FactInspector {
     response.addAllTransitiveEvidence(evidenceKeys);
   }
 
+  /** The page ends at {@code endCursor} or earlier, unless that is 0. */
   public void scanFacts(
-      ScanFactsRequest request, Consumer<ScanFactsResponse> onResponse, Runnable onLeaderStop) {
-    runAfterDefinitionChanges(() -> onResponse.accept(describePage(request)), onLeaderStop);
+      ScanFactsRequest request,
+      long endCursor,
+      Consumer<ScanFactsResponse> onResponse,
+      Runnable onLeaderStop) {
+    runAfterDefinitionChanges(
+        () -> onResponse.accept(describePage(request, endCursor)), onLeaderStop);
   }
 
   /** Runs {@code action} once every earlier write, delete and redefinition has applied. */
@@ -221,9 +226,13 @@ public final class FactInspector {
     waitingScans.forEach(scan -> scan.onLeaderStop().run());
   }
 
-  private ScanFactsResponse describePage(ScanFactsRequest request) {
+  private ScanFactsResponse describePage(ScanFactsRequest request, long endCursor) {
     LongArrayList page = new LongArrayList();
     long pageEnd = store.getTable().collectPage(request.getCursor(), Pages.PAGE_SIZE, page);
+    if (endCursor != 0 && (pageEnd == 0 || endCursor < pageEnd)) {
+      page.removeIf((long hash) -> hash >>> 32 >= endCursor);
+      pageEnd = endCursor;
+    }
     ScanFactsResponse.Builder response = ScanFactsResponse.newBuilder();
     long nextCursor = Pages.visitPage(page, pageEnd, hash -> addFact(hash, request, response));
     return response.setNextCursor(nextCursor).build();

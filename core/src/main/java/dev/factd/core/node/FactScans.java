@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
  * in the order of key hashes, which means the same in every shard, so a scan survives splits.
  */
 final class FactScans {
+  private static final int FIRST_STEP_SHARD_COUNT = 4;
+
   private FactScans() {}
 
   /** Call on the node loop, after a barrier. */
@@ -31,16 +33,38 @@ final class FactScans {
     if (request.getShard() >= map.foundingCount()) {
       return CompletableFuture.completedFuture(ScanFactsResponse.getDefaultInstance());
     }
-    List<CompletableFuture<ScanFactsResponse>> pages = new ArrayList<>();
-    for (int shard = request.getShard(); shard < map.shardCount(); shard += map.foundingCount()) {
-      pages.add(
-          calls
-              .call(shard, ShardRequest.newBuilder().setScan(request))
-              .thenApply(ShardReply::getScan));
+    return addShards(calls, map, request, ScanFactsResponse.getDefaultInstance(), 0);
+  }
+
+  /**
+   * Merges the remaining shards into {@code page}, which covers the first {@code mergedShardCount}.
+   * Each step doubles that number, and asks only for the hashes of the page so far. Its replies
+   * then have about one page in all.
+   */
+  private static CompletableFuture<ScanFactsResponse> addShards(
+      ShardCalls calls,
+      ShardMap map,
+      ScanFactsRequest request,
+      ScanFactsResponse page,
+      int mergedShardCount) {
+    int shardCount = Math.ceilDiv(map.shardCount() - request.getShard(), map.foundingCount());
+    if (mergedShardCount == shardCount) {
+      return CompletableFuture.completedFuture(page);
     }
-    return pages.size() == 1
-        ? pages.getFirst()
-        : ClusterCalls.awaitAll(pages).thenApply(FactScans::mergePages);
+    int endIndex = Math.min(shardCount, Math.max(FIRST_STEP_SHARD_COUNT, 2 * mergedShardCount));
+    List<CompletableFuture<ScanFactsResponse>> pages = new ArrayList<>();
+    for (int index = mergedShardCount; index < endIndex; index++) {
+      int shard = request.getShard() + index * map.foundingCount();
+      ShardRequest.Builder part =
+          ShardRequest.newBuilder().setScan(request).setScanEndCursor(page.getNextCursor());
+      pages.add(calls.call(shard, part, map.shardCount()).thenApply(ShardReply::getScan));
+    }
+    if (shardCount == 1) {
+      return pages.getFirst();
+    }
+    pages.add(CompletableFuture.completedFuture(page));
+    return ClusterCalls.awaitAll(pages)
+        .thenCompose(parts -> addShards(calls, map, request, mergePages(parts), endIndex));
   }
 
   /** The merged page ends where the shortest page does, or earlier if it is too large. */

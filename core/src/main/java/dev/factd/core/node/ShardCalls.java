@@ -93,7 +93,13 @@ final class ShardCalls {
 
   /** Call it in the same task of the node loop that has read the shard map. */
   CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
-    request.setShardCount(shardCount.getAsInt());
+    return call(shard, request, shardCount.getAsInt());
+  }
+
+  /** {@code routedShardCount} is that of the shard map by which the caller has chosen the shard. */
+  CompletableFuture<ShardReply> call(
+      int shard, ShardRequest.Builder request, int routedShardCount) {
+    request.setShardCount(routedShardCount);
     Pending pending = new Pending(lastId.incrementAndGet(), shard, request, loop.getNanoTime());
     loop.execute(
         () -> {

@@ -73,7 +73,10 @@ final class RequestServer {
               refuse);
       case SCAN ->
           leader.inspector.scanFacts(
-              request.getScan(), response -> replier.accept(reply.setScan(response)), refuse);
+              request.getScan(),
+              request.getScanEndCursor(),
+              response -> replier.accept(reply.setScan(response)),
+              refuse);
       case WORKER_QUERY ->
           replier.accept(
               reply.addAllWorkerVersions(leader.findWorkerVersions(request.getWorkerQuery())));

@@ -5,12 +5,17 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeConfig;
+import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ScanFactsRequest;
@@ -23,9 +28,11 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Subscriber;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.TimingModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -165,6 +172,57 @@ class SplitTest {
       assertThat(shardCount).isGreaterThan(3);
       assertThat(scannedKeys.stream().sorted().toList()).isEqualTo(keys.stream().sorted().toList());
     }
+  }
+
+  /** Other nodes lead 11 of the 16 shards, and a full page of each has 1 MiB. */
+  @Test
+  void scanOfManySplitShardsRequestsFewFullPages() {
+    try (TestCluster context = new TestCluster(1)) {
+      IntStream.rangeClosed(2, 16).forEach(shardCount -> splitShards(context, shardCount));
+      List<String> keys = createKeys(640);
+      for (List<String> batch : Lists.partition(keys, 32)) {
+        DefineRequest.Builder request = context.createDefineRequest(batch).toBuilder();
+        request.getDefinitionsBuilderList().forEach(SplitTest::addLongHints);
+        context.callWithRetries(api -> api.define(request.build()));
+      }
+      LongAdder replyBytes = countScanReplyBytes(context);
+      List<String> scannedKeys = new ArrayList<>();
+
+      ScanFactsRequest.Builder request = ScanFactsRequest.newBuilder().setIncludeHints(true);
+      do {
+        ScanFactsResponse page = context.callWithRetries(api -> api.scanFacts(request.build()));
+        assertThat(replyBytes.sumThenReset()).isLessThan(9 << 20);
+        page.getFactsList().forEach(fact -> scannedKeys.add(fact.getDefinition().getKey()));
+        request.setCursor(page.getNextCursor());
+      } while (request.getCursor() != 0);
+
+      assertThat(scannedKeys).containsExactlyInAnyOrderElementsOf(keys);
+    }
+  }
+
+  private static void addLongHints(Definition.Builder definition) {
+    for (int index = 0; index < 128; index++) {
+      definition
+          .addInputHintsBuilder()
+          .setKind(KeyKind.KEY_KIND_EVIDENCE)
+          .setKey(index + "x".repeat(500));
+    }
+  }
+
+  private static LongAdder countScanReplyBytes(TestCluster context) {
+    LongAdder byteCount = new LongAdder();
+    TimingModel timing = context.scheduler.getTiming();
+    context.scheduler.setTiming(
+        Reflection.newProxy(
+            TimingModel.class,
+            (_, method, arguments) -> {
+              if (arguments != null
+                  && arguments[arguments.length - 1] instanceof PeerMessage message) {
+                byteCount.add(message.getShardReply().getScan().getSerializedSize());
+              }
+              return method.invoke(timing, arguments);
+            }));
+    return byteCount;
   }
 
   private static List<String> createKeys(int keyCount) {
