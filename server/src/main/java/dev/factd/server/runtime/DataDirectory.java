@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -115,6 +116,8 @@ public final class DataDirectory implements Closeable {
     Properties identity = new Properties();
     try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
       identity.load(reader);
+    } catch (CharacterCodingException | IllegalArgumentException e) {
+      throw new IOException(path.resolve(IDENTITY_FILE) + " is damaged: " + e, e);
     }
     String version = identity.getProperty("format-version");
     if (version == null

@@ -61,6 +61,13 @@ final class DataDirectoryTest {
   }
 
   @Test
+  void namesAnUndecodableIdentityFile() throws IOException {
+    Path file = Files.write(directory.resolve("node.properties"), new byte[] {(byte) 0xff});
+    assertThatThrownBy(() -> DataDirectory.open(directory, 1, "prices"))
+        .hasMessageStartingWith(file + " is damaged");
+  }
+
+  @Test
   void leavesAnUnrelatedDirectoryUnchanged() throws IOException {
     Files.createFile(directory.resolve("report.txt"));
     assertThatThrownBy(() -> DataDirectory.open(directory, 1, "prices"))
