@@ -63,6 +63,11 @@ public interface StateMachine {
   interface Snapshot extends AutoCloseable {
     void writeTo(OutputStream output) throws IOException;
 
+    /** Returns the heap that changes of the live state have added. Call it before the write. */
+    default long getRetainedBytes() {
+      return 0;
+    }
+
     @Override
     void close();
   }

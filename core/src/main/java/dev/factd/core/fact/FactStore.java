@@ -326,6 +326,11 @@ public final class FactStore {
       }
 
       @Override
+      public long getRetainedBytes() {
+        return factSnapshot.getRetainedBytes() + segmentSnapshot.getRetainedBytes();
+      }
+
+      @Override
       public void close() {
         factSnapshot.close();
         segmentSnapshot.close();

@@ -81,6 +81,11 @@ final class RootSnapshot implements StateMachine.Snapshot {
   }
 
   @Override
+  public long getRetainedBytes() {
+    return tables.stream().mapToLong(RecordTable.Snapshot::getRetainedBytes).sum();
+  }
+
+  @Override
   public void close() {
     tables.forEach(RecordTable.Snapshot::close);
   }

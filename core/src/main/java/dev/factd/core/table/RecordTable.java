@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +196,8 @@ public final class RecordTable {
         }
         // After the original, which the snapshot's thread then finds if it skips the record.
         snapshot.changedHashes.add(hash);
+        snapshot.retainedBytes.addAndGet(
+            Snapshot.CHANGE_OVERHEAD_BYTES + (record == null ? 0L : record.length));
       }
     }
   }
@@ -221,6 +224,9 @@ public final class RecordTable {
 
   /** The records at one moment. Another thread may write them while the table changes. */
   public final class Snapshot {
+    private static final int CHANGE_OVERHEAD_BYTES = 128;
+
+    private final AtomicLong retainedBytes = new AtomicLong();
     // The hashes that changed before they were written, and their unwritten original records.
     private final Set<Long> changedHashes = ConcurrentHashMap.newKeySet();
     private final Queue<Map.Entry<Long, byte[]>> originals = new ConcurrentLinkedQueue<>();
@@ -233,6 +239,11 @@ public final class RecordTable {
     /** Records come in table order, so a reader must create its table with this size. */
     public int getRecordCount() {
       return size;
+    }
+
+    /** Estimates the heap that the original records take until {@link #writeTo} starts. */
+    public long getRetainedBytes() {
+      return retainedBytes.get();
     }
 
     public void writeTo(DataOutputStream output) throws IOException {

@@ -37,8 +37,10 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
   private final Set<Path> scratchFilesInUse = ConcurrentHashMap.newKeySet();
 
   /** Leaves the other cores to lookups and repairs. */
-  private final Semaphore compressionPermits =
-      new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+  private final CompressionLimiter compressionLimiter =
+      new CompressionLimiter(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+          Runtime.getRuntime().maxMemory());
 
   public BackupService(Node node, Path scratchDirectory) {
     this.node = node;
@@ -101,7 +103,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     }
 
     private void writeScratchFile(StateMachine.Snapshot snapshot) throws IOException {
-      compressionPermits.acquireUninterruptibly();
+      Runnable releasePermit = compressionLimiter.waitForAdmission(snapshot);
       try (OutputStream file = scratchFile.openOutput();
           OutputStream output =
               new BufferedOutputStream(
@@ -111,7 +113,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
           snapshot.writeTo(output);
         }
       } finally {
-        compressionPermits.release();
+        releasePermit.run();
       }
     }
 
