@@ -14,6 +14,9 @@ Any Markdown ruler directly below a header with vertical bars counts as a ruler.
 
 **Rejected.** Refusing every key with another delimiter, or every text whose last line has one comma. That refuses `en|title,Hello` and postal addresses, as every CSV library writes them.
 
+**What another tester (a model) found.** The first version accepted `b;2,5,new`, took the house number of an address beside a numeric key for inches, and refused files of keys such as `DE|2024`.
+A vertical bar in every key now counts as text.
+
 **What remains.** `c;Oak,brown` alone has the form of `en;title,Hello`, and `lamp,"Aurora` above `tv, Monitor"` has that of an address. Both are read as RFC 4180 says.
 
 **Cost.** A correct file with one of the signs needs `--allow-uneven-rows` or `--quotes strict`. A file is read twice for as long as its keys leave a delimiter in doubt.

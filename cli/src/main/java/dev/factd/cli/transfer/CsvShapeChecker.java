@@ -18,6 +18,11 @@ final class CsvShapeChecker {
   private static final Pattern IDENTIFIER =
       Pattern.compile("(?!\\p{Lu}\\p{Ll}[-\\p{L}]*+$)(?=.*\\p{L})[\\p{L}\\d][-\\p{L}\\d_/.:]*+");
 
+  private static final Pattern WORDS = Pattern.compile("[-\\p{L} ]++");
+
+  /** Matches neither "1 Main Street, Suite 200" nor "Via Roma, 12". */
+  private static final Pattern WORDS_AND_TEXT = Pattern.compile(WORDS.pattern() + ", \\p{L}");
+
   private static final Pattern UNPADDED_ROW = Pattern.compile("[^,]*\\p{L},[^,\\h][^,]*");
 
   /** A quotation mark after such a number can mean inches. A postal code is longer. */
@@ -108,7 +113,9 @@ final class CsvShapeChecker {
     }
     // Words can be the key of a row if key has that form too.
     return !IDENTIFIER.matcher(key).matches()
-        && (endsWithSize || innerLines.stream().anyMatch(UNPADDED_ROW.asMatchPredicate()));
+        && WORDS.matcher(key).matches()
+        && ((endsWithSize && WORDS_AND_TEXT.matcher(lastLine).lookingAt())
+            || innerLines.stream().anyMatch(UNPADDED_ROW.asMatchPredicate()));
   }
 
   private static boolean startsWithIdentifier(String line) {

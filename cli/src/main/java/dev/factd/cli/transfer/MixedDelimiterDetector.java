@@ -24,7 +24,7 @@ final class MixedDelimiterDetector {
       Pattern.compile("(.*;)?[\\h\\p{Sc}]*(\\p{Lu}{3}\\h)?[-+\\u2212]?\\d[\\d.\\h]*");
   private static final Pattern NUMBER_END =
       Pattern.compile(
-          "(\\d+|\\d{3}\\.\\d+)(E[-+]\\d+)?(\\h*[%\\p{Sc}]|\\h\\p{L}{1,3})?(;.*|[,\\h]*)");
+          "(\\d+|\\d{3}\\.\\d+)(E[-+]\\d+)?(\\h*[%\\p{Sc}]|\\h\\p{L}{1,3})?\\h*+([,;].*)?");
 
   // These two patterns match the rest of a line after the other delimiter.
   private static final Pattern QUOTED_TEXT = Pattern.compile("\\h*+\"[^\"]*+\"\\h*+");
@@ -45,6 +45,7 @@ final class MixedDelimiterDetector {
   private static final class Candidate {
     final char delimiter;
     boolean isText;
+    boolean isInAllKeys = true;
     // The keys of the first and the last row that have this delimiter, if it ends them.
     String firstKey = "";
     String lastKey = "";
@@ -79,6 +80,7 @@ final class MixedDelimiterDetector {
   void addRow(long rowLineNumber, String key) throws IOException {
     for (Candidate candidate : candidates) {
       int index = key.indexOf(candidate.delimiter);
+      candidate.isInAllKeys &= index >= 0;
       if (candidate.isText || index <= 0) {
         continue;
       }
@@ -103,7 +105,9 @@ final class MixedDelimiterDetector {
   /** Call it after the last row. */
   void checkRows() throws BadRowException {
     for (Candidate candidate : candidates) {
-      if (!candidate.isText && candidate.firstError != null) {
+      // Composite keys such as DE|2024 are far more common than a header with the wrong delimiter.
+      boolean isKeySeparator = candidate.delimiter == '|' && candidate.isInAllKeys;
+      if (!candidate.isText && !isKeySeparator && candidate.firstError != null) {
         throw candidate.firstError;
       }
     }

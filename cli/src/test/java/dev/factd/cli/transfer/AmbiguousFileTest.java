@@ -240,6 +240,7 @@ class AmbiguousFileTest {
         "key,value\na,1\nc;Jan 5, 2024",
         "key,value\na,1\nc;\"red,7\"",
         "key,value\na,1\nb|2,5",
+        "key,function,parameters\na,f,x\nb;2,5,new",
         "key,value\na;x,1\nc|Oak, brown",
         "key;value\na;1\nc,Oak; brown",
         "key,function,parameters\na,f,1\nc;f;Oak, brown"
@@ -254,6 +255,7 @@ class AmbiguousFileTest {
   @ValueSource(
       strings = {
         "key,value\nuser|1,5\nuser|2,7",
+        "key,value\nAAPL|20240105,181.18\nDE|2024,83000000",
         "key,value\nEUR|USD, 1.08\nGBP|USD, 1.27",
         "key,value\nen|title,Hello\nde|title,Hallo",
         "key, value\nen;title, Hello\nde;title, Hallo",
@@ -318,13 +320,16 @@ class AmbiguousFileTest {
         "1 Main Street\nSpringfield, IL 62704",
         "Acme\nSuite 5, Main Street\nNew York, NY",
         "Rossi\nVia Roma, 12",
+        "Acme Inc\n1 Main Street, Suite 200",
         "Hello\nYes, it has shipped.\nThanks, Ann",
         "name,age\nann,31\nbob,27",
         "1, 2\n3, 4"
       })
   void textWithCommasAndLineBreaksIsOneValue(String value) throws IOException {
-    assertThat(readEvidence("key,value\nshop,\"" + value + "\"\n"))
-        .containsExactly("shop=" + value);
+    for (String key : List.of("shop", "1001", "Rossi", "ann@example.com")) {
+      assertThat(readEvidence("key,value\n" + key + ",\"" + value + "\"\n"))
+          .containsExactly(key + "=" + value);
+    }
   }
 
   @Test
