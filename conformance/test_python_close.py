@@ -10,13 +10,15 @@ import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from types import FrameType
+from types import FrameType, SimpleNamespace
 from typing import Any
+from unittest.mock import MagicMock
 
 import pytest
 from factd import Client, ClientOptions, FactdError, PermanentError
 from factd._cluster import Attempt
 from factd._signals import check_is_not_held, run_outside_main_thread
+from factd._streams import StreamSet
 from fakes import FakeNode
 from harness import TIMEOUT_S, wait_until
 
@@ -309,3 +311,49 @@ def test_interrupt_before_a_with_block_leaves_no_lock_held(
             getattr(publisher, operation)(*arguments)
         with pytest.raises(RuntimeError, match="un-acquired"):
             lock.release()
+
+
+def test_client_reports_the_values_that_an_interrupted_close_has_discarded(
+    node: FakeNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client(node.address)
+    publisher = client.create_publisher()
+    publisher._sender._next_send_time = math.inf
+    publisher.publish("key", b"")
+    with monkeypatch.context() as patch:
+        patch.setattr(publisher._sender, "flush", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            publisher.close()
+    with pytest.raises(PermanentError, match="the publisher is closed"):
+        client.close()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="On Python 3.14, an interrupt can leak the lock in Thread.start")
+def test_main_thread_takes_no_lock_of_threading_during_a_call(monkeypatch: pytest.MonkeyPatch) -> None:
+    callers = []
+    start_thread = threading.Thread.start
+
+    def record_caller(thread: threading.Thread) -> None:
+        callers.append(threading.current_thread())
+        start_thread(thread)
+
+    monkeypatch.setattr("factd._signals._idle_threads_by_pid", {})
+    monkeypatch.setattr(threading.Thread, "start", record_caller)
+    run_outside_main_thread(lambda: None, TIMEOUT_S)
+    assert threading.main_thread() not in callers
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="On Python 3.14, an interrupt can leak this lock, which has no owner")
+def test_interrupt_while_streams_close_leaves_their_lock_free() -> None:
+    lock = threading.Lock()
+
+    def acquire_and_interrupt() -> None:
+        lock.acquire()
+        raise KeyboardInterrupt
+
+    streams: Any = SimpleNamespace(_closed=MagicMock(), _lock=MagicMock())
+    streams._lock.__enter__.side_effect = acquire_and_interrupt
+    streams._lock.release = lock.release
+    with pytest.raises(KeyboardInterrupt):
+        StreamSet.close(streams)
+    assert not lock.locked()

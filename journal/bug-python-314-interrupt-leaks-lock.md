@@ -8,7 +8,8 @@
 
 **Fix.** When an exception leaves `publish`, `flush` or `close`, the thread releases the client's locks that it still holds. Other calls take those locks on another thread.
 
-**What remains.** The lock of a stream set, which `close` holds for one statement, has no owner and is not covered.
+**What remains.** Two locks have no owner and are not covered: that of a stream set in `close`, and one in the standard library's `Thread.start`.
+A tester (a model) got a hang after 80 to 920 interrupts. Both have tests that are expected to fail.
 
 **Cost.** None without an exception.
 

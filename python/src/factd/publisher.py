@@ -119,8 +119,10 @@ class Publisher:
         finally:
             self._sender.on_permanent_error(error)
             self._streams.close()
-            self._sender.unregister_lock()
-            self._on_closed(self)
+            # After an interrupted flush, closing the client has to report the discarded values.
+            if not self._sender.has_unreported_failure():
+                self._sender.unregister_lock()
+                self._on_closed(self)
 
 
 class _Sender:
@@ -179,6 +181,9 @@ class _Sender:
         self._oldest_sequences.setdefault(locks, request.id.sequence)
         if len(self._unsent_values) == 1:
             self._condition.notify_all()
+
+    def has_unreported_failure(self) -> bool:
+        return self._first_failure is not None
 
     def unregister_lock(self) -> None:
         with suppress(ValueError):
