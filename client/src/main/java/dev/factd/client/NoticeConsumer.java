@@ -53,6 +53,9 @@ public final class NoticeConsumer implements AutoCloseable {
 
   private static final long SCAN_RETRY_DELAY_MILLIS = 100;
 
+  /** One reset can end two streams: its own, and the next one through a change of the route. */
+  private static final int MAX_FAILED_STREAM_COUNT = 2;
+
   private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
 
   /** Wakes the consumer's thread. */
@@ -75,8 +78,8 @@ public final class NoticeConsumer implements AutoCloseable {
   private final Map<Integer, Long> subscriptionIdsByShard = new ConcurrentHashMap<>();
   private final Set<ConsumeStream> openStreams = ConcurrentHashMap.newKeySet();
 
-  /** The nodes whose last stream ended before a whole batch or probe response had arrived. */
-  private final Set<Integer> failingNodeIds = ConcurrentHashMap.newKeySet();
+  /** By node, the consecutive streams that ended before a whole batch or probe response. */
+  private final Map<Integer, Integer> failedStreamCounts = new ConcurrentHashMap<>();
 
   private final boolean isAcknowledgementManual;
   private volatile boolean isStopping;
@@ -141,14 +144,18 @@ public final class NoticeConsumer implements AutoCloseable {
 
   /**
    * Returns the nodes that have responded on a stream that is still open. A shard whose leader is
-   * not among them delivers no notices. After a stream that ended without a whole batch or probe
-   * response, a part of a response does not count.
+   * not among them delivers no notices. After three streams that ended without a whole batch or
+   * probe response, a part of a response does not count.
    */
   public Set<Integer> getConnectedNodeIds() {
     return openStreams.stream()
         .filter(NodeStream::hasReceivedBytes)
         // A full queue keeps a working stream from reading its next response.
-        .filter(stream -> !stream.hasRoom() || !failingNodeIds.contains(stream.getNode().getId()))
+        .filter(
+            stream ->
+                !stream.hasRoom()
+                    || failedStreamCounts.getOrDefault(stream.getNode().getId(), 0)
+                        <= MAX_FAILED_STREAM_COUNT)
         .map(stream -> stream.getNode().getId())
         .collect(toUnmodifiableSet());
   }
@@ -361,7 +368,7 @@ public final class NoticeConsumer implements AutoCloseable {
 
     private void recordProgress() {
       hasMadeProgress = true;
-      failingNodeIds.remove(getNode().getId());
+      failedStreamCounts.remove(getNode().getId());
     }
 
     @Override
@@ -388,7 +395,7 @@ public final class NoticeConsumer implements AutoCloseable {
     protected void onEnd(Status status) {
       openStreams.remove(this);
       if (!hasMadeProgress) {
-        failingNodeIds.add(getNode().getId());
+        failedStreamCounts.merge(getNode().getId(), 1, Integer::sum);
       }
       List<Delivery> queued = new ArrayList<>();
       deliveries.drainTo(queued);

@@ -78,7 +78,7 @@ class NoticeConsumerTest extends ClientTestBase {
   void nodeWhoseStreamsEndBeforeAnyBatchIsNotConnected() throws Exception {
     cluster.ignoresConsumerProbes = true;
     try (NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions)) {
-      cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+      failStreams(3);
       var stream = cluster.consumers.takeExchange();
       stream.respond(createIdentity());
       while (consumer.getSubscriptionIds().isEmpty()) {
@@ -92,10 +92,29 @@ class NoticeConsumerTest extends ClientTestBase {
     }
   }
 
+  private void failStreams(int streamCount) throws InterruptedException {
+    for (int index = 0; index < streamCount; index++) {
+      cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void nodeIsConnectedBeforeItsFirstBatchAfterOneReset() throws Exception {
+    cluster.ignoresConsumerProbes = true;
+    try (NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions)) {
+      failStreams(1);
+      cluster.consumers.takeExchange().respond(createIdentity());
+      while (consumer.getSubscriptionIds().isEmpty()) {
+        Thread.sleep(1);
+      }
+      assertThat(consumer.getConnectedNodeIds()).hasSize(1);
+    }
+  }
+
   @Test
   void probeResponseShowsThatAnIdleNodeIsConnectedAgain() throws Exception {
     try (NoticeConsumer consumer = connectToSingleNode().consume("name", this::recordVersions)) {
-      cluster.consumers.takeExchange().failStream(Status.UNAVAILABLE);
+      failStreams(3);
       var stream = cluster.consumers.takeExchange();
       stream.respond(createIdentity());
       while (consumer.getConnectedNodeIds().isEmpty()) {
