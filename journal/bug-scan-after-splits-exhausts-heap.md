@@ -14,3 +14,4 @@ All steps name the same shard count, so a split between them fails the call as b
 **Test.** `SplitTest.scanOfManySplitShardsRequestsFewFullPages`.
 
 **Cost.** A new field in a peer message. A page of 64 such shards takes five calls in sequence instead of one.
+With 33 such shards, an independent tester (a model) measured 3.6 s for a page instead of 1.1 s at a round trip of 300 ms, and 11.4 s at one of 1 s.
