@@ -16,4 +16,4 @@ A first version of the first test killed the leader before the write, and passed
 
 **Cost.** None was measured.
 
-**Left,** from reading the code. A define of many redefined keys logs all of them. So does a page of a listing that runs between two such writes.
+**Left,** from reading the code. A page of a listing that runs between two such writes logs all its redefinitions. [Defines did too](bug-define-logs-large-redefinitions.md).

@@ -71,6 +71,14 @@ public final class Definitions {
     DefineResponse.Builder response = DefineResponse.newBuilder();
     for (Definition definition : request.getDefinitionsList()) {
       long hash = KeyHash.of(KeyHash.FACT, definition.getKey());
+      Definition redefinition = term.log().isFull() ? findUnloggedRedefinition(hash) : null;
+      if (redefinition != null) {
+        // It would log the whole record. StaleFinder does so once the log has room.
+        if (!withoutHints(redefinition).equals(withoutHints(definition))) {
+          response.addConflictingKeys(definition.getKey());
+        }
+        continue;
+      }
       // The node loop may have applied a delete since, which must not delete the new fact too.
       long definitionRevision = Math.max(revision, applyDefinitionChange(hash));
       FactRecord existing = term.log().getLatest(hash);
@@ -88,6 +96,20 @@ public final class Definitions {
       }
     }
     return response.build();
+  }
+
+  /** Returns the root log's definition of an existing fact, if the fact's record is older. */
+  private @Nullable Definition findUnloggedRedefinition(long hash) {
+    RootRecord row = term.evidence().getRecord(hash);
+    if (row == null || row.isDeleted()) {
+      return null;
+    }
+    FactRecord record = term.log().getLatest(hash);
+    boolean isUnlogged =
+        record != null
+            && record.getDefinitionRevision() < row.valueVersion()
+            && record.hasKey(row.key().toByteArray());
+    return isUnlogged ? parseDefinition(row) : null;
   }
 
   private boolean wasDeletedAfter(long baseRevision, long hash) {

@@ -11,6 +11,7 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Outcome;
@@ -25,6 +26,7 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -370,6 +372,30 @@ class HeapBudgetTest {
       assertThat(results)
           .allMatch(result -> context.waitFor(result).getStatus() == FACT_STATUS_STALE);
     }
+  }
+
+  @Test
+  void defineOfRedefinedLargeFactsFitsTheLogAndSeesTheNewDefinitions() {
+    List<String> conflictingKeys = new ArrayList<>();
+    List<String> expectedKeys = new ArrayList<>();
+
+    assertRewritesFitTheLog(
+        (context, keys) -> {
+          WriteRequest.Builder write = createRedefinition(context, keys);
+          write.getChangesBuilderList().getLast().getRedefineFactBuilder().setFunction("other");
+          expectedKeys.add(keys.getLast());
+          DefineRequest.Builder request = DefineRequest.newBuilder();
+          keys.forEach(key -> request.addDefinitions(context.catalog.getInitialDefinition(key)));
+          var _ =
+              context
+                  .getApi(0)
+                  .write(context.writer.assignWriteId(write))
+                  .thenCompose(_ -> context.getApi(0).define(request.build()))
+                  .thenAccept(
+                      response -> conflictingKeys.addAll(response.getConflictingKeysList()));
+        });
+
+    assertThat(conflictingKeys).isEqualTo(expectedKeys);
   }
 
   @Test
