@@ -61,6 +61,9 @@ public interface RepairView {
    */
   OptionalLong findValidatedRevision(long factHash);
 
+  /** Whether this node has a replica of every shard. */
+  boolean hasAllReplicas();
+
   /** Returns the last fact version of each local replica, by shard. */
   Map<Integer, Long> getReplicaVersions();
 

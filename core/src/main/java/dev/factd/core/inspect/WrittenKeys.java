@@ -108,11 +108,14 @@ final class WrittenKeys {
     // An undefined fact has no record. A blocked input without one has no local replica.
     long blockerHash = annotations.getBlockerHash();
     long inputHash = annotations.getBlockedInputHash();
+    // A hash does not determine the shard, so only all replicas show that an input is undefined.
+    long absentBlockerRevision = inputHash != 0 || repairs.hasAllReplicas() ? 0 : Long.MAX_VALUE;
     return (inputHash == 0
             || repairs.findValidatedRevision(inputHash).orElse(Long.MAX_VALUE) < settledRevision)
         && (blockerHash == 0
             || blockerHash == inputHash
-            || repairs.findValidatedRevision(blockerHash).orElse(0) < settledRevision);
+            || repairs.findValidatedRevision(blockerHash).orElse(absentBlockerRevision)
+                < settledRevision);
   }
 
   /** Without the write's keys, every key that has been written since counts. */

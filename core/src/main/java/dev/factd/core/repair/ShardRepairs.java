@@ -449,6 +449,12 @@ public final class ShardRepairs {
         : null;
   }
 
+  /** See {@link RepairView#hasAllReplicas}. */
+  public boolean hasAllReplicas() {
+    return IntStream.range(0, host.getShardCount())
+        .allMatch(shard -> host.getLocalStore(shard) != null);
+  }
+
   /** See {@link RepairView#getReplicaVersions}. */
   public Map<Integer, Long> getReplicaVersions() {
     Map<Integer, Long> versions = new HashMap<>();

@@ -88,6 +88,11 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public boolean hasAllReplicas() {
+    return leader.repairs.hasAllReplicas();
+  }
+
+  @Override
   public Map<Integer, Long> getReplicaVersions() {
     return leader.repairs.getReplicaVersions();
   }

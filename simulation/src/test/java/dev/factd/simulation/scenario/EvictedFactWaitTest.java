@@ -288,6 +288,31 @@ class EvictedFactWaitTest {
   }
 
   @Test
+  void waitCoversEvictedReadersOfANewlyDefinedInputWithoutALocalReplica() {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      assertThat(listUnrepairedReadersOfANewInput(context)).isEmpty();
+    }
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
+      assertThat(listUnrepairedReadersOfANewInput(context)).isEmpty();
+    }
+  }
+
+  /** The readers are retried after the write, and before the definition of their input. */
+  private static List<String> listUnrepairedReadersOfANewInput(TestCluster context) {
+    String cost = context.findKey("cost", 1);
+    context.startWorker();
+    List<String> keys = defineQuotes(context, TestCluster.createProgram(10, 1, Key.ofFact(cost)));
+    context.runFor(2_000);
+    setHeapBytes(context, HEAP_BYTES);
+    long revision = context.putEvidence("rate", 2).getRevision();
+    context.runFor(35_000);
+    fillTaskLimit(context);
+    context.defineFact(cost, Key.ofEvidence("rate"));
+    context.waitUntilValid(cost);
+    return finishWaitAndListUnrepairedKeys(context, revision, keys);
+  }
+
+  @Test
   void waitCoversEvictedReadersOfAnInputWithoutALocalReplica() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
       assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
