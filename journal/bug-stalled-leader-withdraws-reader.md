@@ -17,3 +17,6 @@ The chain between the two is still not confirmed for a single revision.
 **Tests.** `WithdrawalTest.unconfirmedFailureThatHasEndedCausesNoWithdrawal`. `readerIsWithdrawnIfItsInputKeepsFailingWithoutAConfirmation` had demanded a withdrawal during the pause,
 which the reader cannot tell from a failure that a retry has ended. It now delays the leader's messages instead, and demands the withdrawal while the writes go on.
 `readerIsWithdrawnIfAChainKeepsFailingWithoutAConfirmation` does so for a longer chain, and `readerIsWithdrawnWhenAStalledLeaderResumesAndConfirmsTheFailure` keeps the pause.
+
+**Later measurement.** An independent tester (a model) saw one withdrawal take 18.7 s instead of 6.1 s, with a delay of 250 ms and no holds. That is one sample, on a saturated machine.
+If the reader's own inputs churn, each counted update can need a round trip.
