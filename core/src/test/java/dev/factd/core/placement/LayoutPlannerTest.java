@@ -4,6 +4,7 @@ import static dev.factd.core.placement.TestLayouts.addNode;
 import static dev.factd.core.placement.TestLayouts.createLayout;
 import static dev.factd.core.placement.TestLayouts.createNode;
 import static dev.factd.core.placement.TestLayouts.removeNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -11,6 +12,7 @@ import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutPlannerTest {
   private static final EntryPosition POSITION =
@@ -122,6 +125,36 @@ class LayoutPlannerTest {
 
     assertThat(LayoutPlanner.planNextLayout(layout, observation).orElseThrow().getVotersList())
         .containsExactly(0, 1, 2, 3, 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new node takes replicas of the dead node instead of the leaving one",
+      withExceptions = OpenBugException.class)
+  void replacementOfEitherOfTwoDeadNodesFinishes() {
+    assertThat(replaceDeadNode(1, 3, NodeHealth.UNREACHABLE)).doesNotContain(1);
+    assertThat(replaceDeadNode(3, 1, NodeHealth.UNREACHABLE)).doesNotContain(3);
+
+    List<Integer> idsAfterFirst = replaceDeadNode(1, 3, NodeHealth.DEAD);
+    List<Integer> idsAfterSecond = replaceDeadNode(3, 1, NodeHealth.DEAD);
+
+    assertBugIsFixed(
+        () -> {
+          assertThat(idsAfterFirst).doesNotContain(1);
+          assertThat(idsAfterSecond).doesNotContain(3);
+        });
+  }
+
+  /** Returns the node ids of a cluster of five replicas once its layout is stable. */
+  private List<Integer> replaceDeadNode(int nodeId, int otherNodeId, NodeHealth otherHealth) {
+    ClusterLayout.Builder layout =
+        createLayout(6, 1).toBuilder()
+            .setReplicaCount(5)
+            .addAllVoters(List.of(3, 4))
+            .addLeavingNodes(nodeId);
+    layout.getShardsBuilder(0).addAllReplicas(List.of(3, 4));
+    return Layouts.listNodeIds(
+        planUntilStable(layout.build(), Map.of(nodeId, NodeHealth.DEAD, otherNodeId, otherHealth)));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Outcome;
@@ -26,6 +28,7 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
@@ -396,6 +400,30 @@ class HeapBudgetTest {
         });
 
     assertThat(conflictingKeys).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each explain logs its fact's redefinition, even if the log is full",
+      withExceptions = OpenBugException.class)
+  void explainOfRedefinedLargeFactsAddsNothingToAFullLog() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = commitLargeFacts(context);
+      Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
+      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER, TestCluster.SHARD_GROUP));
+      startRedefinition(context, keys);
+      context.runFor(100);
+      long lastIndex = leader.getLastPosition().index();
+
+      for (String key : keys) {
+        var _ = context.getApi(0).explain(ExplainRequest.newBuilder().setKey(key).build());
+      }
+      context.runFor(100);
+
+      long addedCount = leader.getLastPosition().index() - lastIndex;
+      context.network.releaseMessages();
+      assertBugIsFixed(() -> assertThat(addedCount).isZero());
+    }
   }
 
   @Test
