@@ -8,6 +8,8 @@
 
 **Fix.** It does so only if its node has a replica of every shard.
 
-**Cost.** On other nodes, such evicted facts now make every wait time out until the input is defined, as those of a blocked input already did. Avoiding that needs a query to the input's leader.
+**Cost.** On other nodes, such evicted facts can now make every wait time out until the input is defined, as those of a blocked input already did. Avoiding that needs a query to the input's leader.
+
+An independent tester (a model) saw neither the bug nor this cost on two real nodes with 56,000 readers, for an unknown reason.
 
 **Test.** `EvictedFactWaitTest.waitCoversEvictedReadersOfANewlyDefinedInputWithoutALocalReplica`.

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.testing.GcFinalization;
@@ -12,12 +13,14 @@ import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.MemoryReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
+import dev.factd.testsupport.OpenBugException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EvidenceFeedTest {
   private static final int ENTRY_COUNT = 20;
@@ -112,6 +115,34 @@ class EvidenceFeedTest {
     feed.learnStableRevision(2);
     feed.applyStableEntries();
     assertThat(appliedRevisions).containsExactly(1L);
+  }
+
+  /** One copy of 7 MiB takes 6 s at 10 Mbit/s, so no acknowledgement can arrive earlier. */
+  @Test
+  @ExpectedToFail(
+      value = "The resend timeout assumes a link of 5 MB/s",
+      withExceptions = OpenBugException.class)
+  void largeEntryIsNotSentAgainWhileASlowLinkCarriesIt() {
+    StoppedLoop loop = new StoppedLoop();
+    EvidenceFeed feed =
+        new EvidenceFeed(
+            0, new RootState(new EvidenceTable()), loop, new HeapBudgets(), (_, _) -> {});
+    RootEntry.Builder entry = RootEntry.newBuilder();
+    entry
+        .addWritesBuilder()
+        .getRequestBuilder()
+        .addChangesBuilder()
+        .getPutBuilder()
+        .setValue(ByteString.copyFrom(new byte[7 << 20]));
+    feed.receiveEntry(
+        FeedEntry.newBuilder().setRevision(1).setPayload(entry.build().toByteString()).build());
+
+    Sync.Builder sync = Sync.newBuilder();
+    for (; loop.timeNanos < 6_000_000_000L; loop.timeNanos += 100_000_000) {
+      feed.fillSync(1, sync, true);
+    }
+
+    assertBugIsFixed(() -> assertThat(sync.getEntriesCount()).isLessThanOrEqualTo(1));
   }
 
   private static RootEntry createEntry(long revision) {

@@ -2,8 +2,10 @@ package dev.factd.core.root;
 
 import dev.factd.core.api.EventLoop;
 
-/** Runs tasks at once. Its clock does not advance, so no timer is ever due. */
+/** Runs tasks at once. Only a test advances its clock, and no timer is ever due. */
 public final class StoppedLoop implements EventLoop {
+  long timeNanos;
+
   @Override
   public void execute(Runnable task) {
     task.run();
@@ -14,6 +16,6 @@ public final class StoppedLoop implements EventLoop {
 
   @Override
   public long getNanoTime() {
-    return 0;
+    return timeNanos;
   }
 }
