@@ -9,3 +9,24 @@ These are the large simulation runs on late builds, whose seeds include recoveri
 | With the fix of the cycle | 20,000 from 91,055,001 | A stall of the simulated Raft, whose empty log lacked the members: 91069854 |
 | `c717d2de`, with that corrected and the last fix of the epoch | 15,000 from 91,075,001 | None |
 | `49457a54`, with the compact write history | 10,000 from 92,000,001 | None |
+| `006cbc39` | 8,781 from 94,000,001 | [A fact that every pass skipped](bug-passes-skip-the-same-facts.md): 94007739 |
+| `63ed8528` | 20,000 from 96,000,001 | None |
+| `be91a698` | 5,000 from 98,000,001 | None |
+| `c2f9f613`, the last server code | 35,000 from 99,000,001, and 20,000 from 99,100,001 | The injector wiped a second disk while the first node was still demoted: 99023031 |
+
+## The final check
+
+Independent testers (models) ran most of it on `c2f9f613`, at load averages of 175 to 640 on 32 cores.
+
+| Check | Result |
+| --- | --- |
+| `factd verify --duration 120`, seeds 13031 to 13048, and 12 from 13051 | All passed, with `-XX:TieredStopAtLevel=1`. Seeds that end with 0 to 3 had [the fault subsets of 0.4.0](verification-0.4.0.md), and those with 9 had five replicas. |
+| 35 histories of 90 s, with a checker that shares no code with factd | No lost data or wrong value in 103,790 writes and 1.85 million lookups. Two runs were flagged, as described below. |
+| Directories and backups of 0.3.0 and 0.4.0, the SDKs of 0.4.0, two upgrades under load | Passed |
+| The demo and the tutorial, from a clone and from the archive | Passed |
+
+In one flagged history, a node got a SIGKILL from an unknown sender. In the other, 11 leases arrived from a minority node. Ten had been granted before the checked window.
+One cannot be dated, and its commit was refused. It may be [a pause after the leader's check](bug-paused-leader-grants.md).
+On `be91a698`, 5 of 11 histories were flagged: two for leases that were granted earlier, and three that timed out, whose last writes were not recorded.
+
+The last testers found three bugs, which are open: [explains](bug-explain-logs-large-redefinitions.md), [a replacement](bug-replace-beside-second-dead-node.md) and [a slow link](bug-feed-resends-on-slow-link.md).
