@@ -141,7 +141,7 @@ state. Only an old disk stalls. With a limit of 1 s, heartbeats were resumed fiv
 | Fault | Fix |
 | --- | --- |
 | An outgoing voter won a term in the joint configuration, appended its own removal and stepped down. It did not campaign, and the other voter needed its vote with a shorter log. | `VoteRequests`: it compares candidates with the joint entry, and as the leader appends nothing after its removal. The first plan was Raft's own rule, to campaign until the removal commits. But the rejoin rule surveys only voters, so that candidate could count a forgotten vote. |
-| A log that is old, or partly copied, ends where its node was the only voter. SOFAJRaft elected it at the start or on its timer, and committed entries were lost. The vote gate only dropped requests, and this election sends none. With one replica it needs no damaged disk: a shard moves back, and its leader stops during the copy. | The term file reports the replica's own vote as failed until it is restored. SOFAJRaft steps down, and the node [drops its log line](bug-false-term-error.md). |
+| A log that is old, or partly copied, ends where its node was the only voter. SOFAJRaft elected it at the start or on its timer, and committed entries were lost. The vote gate only dropped requests, and this election sends none. With one replica it needs no damaged disk: a shard moves back, and its leader stops during the copy. | The term file reports the replica's own vote as failed until it is restored. SOFAJRaft steps down, and the node [drops its log line](bugs/false-term-error.md). |
 
 ## Overlapping faults on the real library
 

@@ -31,7 +31,7 @@ answer it. `DegradationPolicy` compares each with the cluster's median. The node
 The last column is from other machines of the same kind. Each node was degraded once for each fault, and was healthy 2.7 to 4.4 s after its end. One further node was
 degraded for 3 s without an injected fault; its round trip was then 109 ms. Runs without faults on 6 and on 24 servers had no election.
 
-The busy loops go unnoticed, probably because the scheduler prefers a thread that has slept, as the one that answers pings has. See [R18](bug-r18-busy-node.md) for the fix.
+The busy loops go unnoticed, probably because the scheduler prefers a thread that has slept, as the one that answers pings has. See [R18](bugs/r18-busy-node.md) for the fix.
 A server that the Java workers could not reach was never degraded, because their SDK moved its streams to a relay first, after about 2 s. The handover covers workers without
 that relay, and is tested only in the simulation.
 

@@ -45,12 +45,12 @@ rule can accept one and refuse the other. A grace period in which newer members 
 run. I chose the wait, because the other outcome is a wrong answer. The simulation's fault injector now acts as that operator.
 
 One case remains, and demotion adds to it: two nodes that demoted the third, and were then dropped by `--force-members` on the third,
-can restart without it. That is exactly the restart that demotion permits. A [later wait](bug-r1-dropped-nodes.md) closed it.
+can restart without it. That is exactly the restart that demotion permits. A [later wait](bugs/r1-dropped-nodes.md) closed it.
 
 These rules replaced the planner's wait for lagging root voters with its heartbeat field, the extra query for a partly copied log, the
 separate case of all voters being empty, and the survivor list in the barrier and the layout controller. I had expected to
 delete more. The second round, the fences, the layout positions and the wait for a move's target all concern old disks, so they stay.
-Without the wait for lagging voters, a removed node that is wiped and started under its old id [counts as a lost disk](bug-r5-wiped-removed-node.md).
+Without the wait for lagging voters, a removed node that is wiped and started under its old id [counts as a lost disk](bugs/r5-wiped-removed-node.md).
 
 ## Recovery epochs
 

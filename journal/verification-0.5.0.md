@@ -4,12 +4,12 @@ These are the large simulation runs on late builds, whose seeds include recoveri
 
 | Code | Seeds | Failures, by cause |
 | --- | --- | --- |
-| `82a267b9` | 30,000 from 91,000,001 | [Two leaders after a forced recovery](bug-forced-abandoned-move.md): 91001322, 91027784 |
-| With that fix, and [that of the epoch](bug-unstable-epoch.md) | 25,000 from 91,030,001 | [An alternating cycle](bug-cycle-alternates-for-ever.md): 91041724 |
+| `82a267b9` | 30,000 from 91,000,001 | [Two leaders after a forced recovery](bugs/forced-abandoned-move.md): 91001322, 91027784 |
+| With that fix, and [that of the epoch](bugs/unstable-epoch.md) | 25,000 from 91,030,001 | [An alternating cycle](bugs/cycle-alternates-for-ever.md): 91041724 |
 | With the fix of the cycle | 20,000 from 91,055,001 | A stall of the simulated Raft, whose empty log lacked the members: 91069854 |
 | `c717d2de`, with that corrected and the last fix of the epoch | 15,000 from 91,075,001 | None |
 | `49457a54`, with the compact write history | 10,000 from 92,000,001 | None |
-| `006cbc39` | 8,781 from 94,000,001 | [A fact that every pass skipped](bug-passes-skip-the-same-facts.md): 94007739 |
+| `006cbc39` | 8,781 from 94,000,001 | [A fact that every pass skipped](bugs/passes-skip-the-same-facts.md): 94007739 |
 | `63ed8528` | 20,000 from 96,000,001 | None |
 | `be91a698` | 5,000 from 98,000,001 | None |
 | `c2f9f613`, the last server code | 35,000 from 99,000,001, and 20,000 from 99,100,001 | The injector wiped a second disk while the first node was still demoted: 99023031 |
@@ -26,7 +26,7 @@ Independent testers (models) ran most of it on `c2f9f613`, at load averages of 1
 | The demo and the tutorial, from a clone and from the archive | Passed |
 
 In one flagged history, a node got a SIGKILL from an unknown sender. In the other, 11 leases arrived from a minority node. Ten had been granted before the checked window.
-One cannot be dated, and its commit was refused. It may be [a pause after the leader's check](bug-paused-leader-grants.md).
+One cannot be dated, and its commit was refused. It may be [a pause after the leader's check](bugs/paused-leader-grants.md).
 On `be91a698`, 5 of 11 histories were flagged: two for leases that were granted earlier, and three that timed out, whose last writes were not recorded.
 
-The last testers found three bugs, which are open: [explains](bug-explain-logs-large-redefinitions.md), [a replacement](bug-replace-beside-second-dead-node.md) and [a slow link](bug-feed-resends-on-slow-link.md).
+The last testers found three bugs, which are open: [explains](bugs/explain-logs-large-redefinitions.md), [a replacement](bugs/replace-beside-second-dead-node.md) and [a slow link](bugs/feed-resends-on-slow-link.md).

@@ -26,4 +26,4 @@ because a stale value does. The oracle now checks that value against the precedi
 
 ## Left open
 
-A fact that waits for a worker does not fail, so it has no withdrawal. For a deleted input, see [R7](bug-r7-deleted-input.md).
+A fact that waits for a worker does not fail, so it has no withdrawal. For a deleted input, see [R7](bugs/r7-deleted-input.md).

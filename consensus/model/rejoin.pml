@@ -17,7 +17,7 @@
  *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
  *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
  *   REMOVED      node 3 has replaced node 2 while node 0 was cut off; node 2 starts on an empty disk
- *   SENDER_BARRIER  with REMOVED: a rule that the product lacks; see journal/bug-r5-wiped-removed-node.md
+ *   SENDER_BARRIER  with REMOVED: a rule that the product lacks; see journal/bugs/r5-wiped-removed-node.md
  *   TRUST        node 3 has replaced node 2 while node 0 lagged; node 2 has been opened again, and has
  *                copied one entry; any node may start with --trust-disk, and no disk is old
  *   LOST_MOVE    with TRUST: every disk is a copy from before that move

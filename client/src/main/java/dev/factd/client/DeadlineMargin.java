@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Backlogs are served oldest first. Once their delay has reached the timeout, each call is sent
  * too late for an answer, and only answers open the send window and fill the retry budget. See
- * journal/bug-backlog-sent-too-late.md.
+ * journal/bugs/backlog-sent-too-late.md.
  */
 final class DeadlineMargin {
   private static final long INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -3,7 +3,7 @@ package dev.factd.consensus;
 /**
  * The size at which a batch of operations ends its log entry, and a batch of entries its append
  * request. Each group has several such batches in memory, so their size depends on the heap. See
- * journal/bug-catch-up-exhausts-full-heap.md.
+ * journal/bugs/catch-up-exhausts-full-heap.md.
  */
 public final class BatchLimit {
   private static final long MIN_LARGE_HEAP_BYTES = 2L << 30;

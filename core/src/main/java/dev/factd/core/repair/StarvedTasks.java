@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 /**
  * Finds the tasks whose work is superseded again and again, and protects them in turn: a protected
  * task has the priority of an awaited one. If it still misses, a backlog is not the cause, and the
- * root leader holds writes to its whole closure. See journal/bug-n86-n87-n88-r13-starvation.md.
+ * root leader holds writes to its whole closure. See journal/bugs/n86-n87-n88-r13-starvation.md.
  */
 final class StarvedTasks {
   /** Nearly the longest hold of a hot key. Two misses this far apart have cost a whole window. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps tasks, and their requests for input facts, within the heap. At the limit, a new task evicts
  * one that is FAILED or blocked. If there is none, the stale fact gets no task. Passes over the
  * shard's table find the facts of both kinds again. See
- * journal/bug-blocked-facts-fill-task-limit.md.
+ * journal/bugs/blocked-facts-fill-task-limit.md.
  */
 final class TaskLimiter {
   private static final int PAGE_SIZE = 256;

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 /**
  * Limits the unanswered requests to each follower by their bytes. SOFAJRaft limits only their
  * number, which allows too few small requests for a long link, and too many large ones for a small
- * heap. See journal/bug-catch-up-of-large-values-exhausts-heap.md. Thread-safe.
+ * heap. See journal/bugs/catch-up-of-large-values-exhausts-heap.md. Thread-safe.
  */
 public final class ByteLimitedRaftOptions extends RaftOptions {
   private static final VarHandle LOCK = findField(ThreadId.class, "lock");

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures how much CPU time other processes take from this node. Pings do not show that, because
- * the scheduler prefers a thread that has slept. Thread-safe. See journal/bug-r18-busy-node.md.
+ * the scheduler prefers a thread that has slept. Thread-safe. See journal/bugs/r18-busy-node.md.
  */
 final class CpuMonitor {
   private static final long SAMPLE_INTERVAL_MILLIS = 250;

@@ -105,7 +105,7 @@ final class MemoryMonitor {
 
   /**
    * ZGC puts huge arrays in pages of up to 1/32 of the heap, and needs several free ones while they
-   * are replaced. See journal/bug-catch-up-of-large-values-exhausts-heap.md.
+   * are replaced. See journal/bugs/catch-up-of-large-values-exhausts-heap.md.
    */
   private long computePageReserveBytes(MemorySize tableSize) {
     long pageBytes = Math.min(heapLimitBytes / 32, MAX_PAGE_BYTES);

@@ -1,0 +1,89 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed.
+[bugs/](bugs) has one file for each bug.
+
+## Consensus and membership
+
+- [Consensus library](consensus-library.md)
+- [The cost of a small Raft entry](raft-entry-cost.md)
+- [Raft log store](raft-log-store.md)
+- [Rejoin with an old or empty disk](rejoin.md)
+- [Demotion, empty storage and recovery epochs](identity.md)
+- [Failover](failover.md)
+- [Membership and placement](placement.md)
+- [Sharding](sharding.md)
+- [Shard splits](shard-splits.md)
+- [Degraded nodes](degraded-nodes.md)
+- [Backup and restore](backup.md)
+
+## Network
+
+- [Peer transport and the server's threads](peer-transport.md)
+- [Broken links](broken-links.md)
+- [One reachable endpoint](relay.md)
+- [The message load](message-load.md)
+- [Batching](batching.md)
+- [Overload in the server](overload.md)
+
+## Lookups and writes
+
+- [The barrier](barrier.md)
+- [The lookup path](lookup-path.md)
+- [Read counts](read-counts.md)
+- [Churn coalescing](coalescing.md)
+- [Writes that repeat a value](unchanged-writes.md)
+- [Late attempts, shared revisions and cluster identity](late-attempts.md)
+
+## Repairs
+
+- [The repair engine of 0.4.0](repair-engine.md)
+- [Staleness detection](staleness-detection.md)
+- [Scheduling](scheduling.md)
+- [Leases](leases.md)
+- [Dynamic, wide and deep graphs](dynamic-graphs.md)
+- [Early cutoff](early-cutoff.md)
+- [Withdrawals](withdrawals.md)
+- [Waiting for the repairs of one write](repair-progress.md)
+
+## Notices
+
+- [The outbox](outbox.md)
+- [Delivery to many or stalled consumers](notice-delivery.md)
+
+## Storage and memory
+
+- [Fact store](fact-store.md)
+- [Record format](record-format.md)
+- [Memory limits](memory-limits.md)
+- [The minimum heap](minimum-heap.md)
+- [Limits that were missing](limits.md)
+- [JVM options](jvm-options.md)
+
+## Clients
+
+- [One call pipeline in the Java SDK](sdk-calls.md)
+- [Batching, hedging and prefetch in the SDKs](sdk-batching.md)
+- [The Python SDK](python-sdk.md)
+- [Resuming an import](import-resume.md)
+
+## Testing
+
+- [Deterministic simulation](simulation.md)
+- [Scenario tests](scenario-tests.md)
+- [The history checker](history-checker.md)
+- [Making the checks see more faults](verify-coverage.md)
+- [Independent review](review.md)
+- [Verification runs of release 0.3.0](verification-0.3.0.md)
+- [Verification of release 0.4.0](verification-0.4.0.md)
+- [Verification of release 0.5.0](verification-0.5.0.md)
+
+## Measuring
+
+- [Measuring without distorting](benchmark.md)
+- [A benchmark in virtual time](virtual-benchmark.md)
+- [The first working version as a baseline](baseline.md)
+- [Performance history](performance-history.md)
+- [Scale: the bottleneck at each size](scale.md)
+- [Scale: the runs up to release 0.3.0](scale-runs.md)
+- [Speed work after 0.4.0 that was not released](unreleased-speed-work.md)
