@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
   /** Covers every file in the directory, including log entries and snapshots. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   private static final String IDENTITY_FILE = "node.properties";
 

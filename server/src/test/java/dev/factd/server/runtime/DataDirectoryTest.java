@@ -48,7 +48,7 @@ final class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void raisesAnOlderFormatVersionSoThatOlderReleasesRefuseTheDirectory(int version)
       throws IOException {
     Path file = directory.resolve("node.properties");
@@ -57,7 +57,7 @@ final class DataDirectoryTest {
         .isInstanceOf(IOException.class);
     assertThat(file).content().contains("format-version=" + version);
     DataDirectory.open(directory, 1, "prices").close();
-    assertThat(file).content().contains("format-version=3");
+    assertThat(file).content().contains("format-version=4");
   }
 
   @Test
