@@ -84,8 +84,10 @@ final class TaskStarter {
     long changeCount = evidence.getChangeCount();
     // Read before the definition, so that a redefinition in between makes the result stale.
     long absentVersion = evidence.getAbsentVersion();
-    long keyRevision = Math.max(absentVersion, evidence.getVersion(task.hash));
-    if (keyRevision != absentVersion) {
+    long rowVersion = evidence.getVersion(task.hash);
+    long keyRevision = Math.max(absentVersion, rowVersion);
+    // A row that precedes a recovery is below absentVersion, and the shard may not have logged it.
+    if (rowVersion != 0) {
       definitions.applyDefinitionChange(task.hash);
     }
     if (evidence.getVersion(function.getHash()) != function.getRevision()) {
