@@ -152,22 +152,25 @@ final class InspectionCalls {
 
   private ProgressQuery createQuery(WaitForRepairsRequest request) {
     Requests.checkLimit("revision", request.getRevision(), member.getEvidence().getRevision());
-    checkNoLaterRecovery(request.getRevision());
     long[] hashes =
         request.getKeysCount() == 0
             ? member.revisions.findWrittenHashes(request.getRevision())
             : request.getKeysList().stream()
                 .mapToLong(key -> KeyHash.of(key.getKindValue(), key.getKey()))
                 .toArray();
-    ProgressQuery.Builder query = ProgressQuery.newBuilder().setRevision(request.getRevision());
-    return (hashes == null
-            ? query.setAreKeysUnknown(true)
-            : query.addAllKeyHashes(LongArrayList.wrap(hashes)))
-        .build();
+    ProgressQuery query =
+        ProgressQuery.newBuilder()
+            .setRevision(request.getRevision())
+            .setAreKeysUnknown(hashes == null)
+            .addAllKeyHashes(hashes == null ? List.of() : LongArrayList.wrap(hashes))
+            .build();
+    checkWriteIsInEffect(query);
+    return query;
   }
 
   /** Call after a barrier. Without the write, its dependents would count as repaired. */
-  private void checkNoLaterRecovery(long revision) {
+  private void checkWriteIsInEffect(ProgressQuery query) {
+    long revision = query.getRevision();
     if (revision < member.getRecoveryEpoch()) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
@@ -175,6 +178,7 @@ final class InspectionCalls {
               + revision
               + " may have lost that write; read its keys, repeat it if necessary, and wait for the new revision");
     }
+    ReplacedDeployments.checkNotReplaced(query, member.getEvidence());
   }
 
   private void pollShards(Wait wait) {
@@ -184,17 +188,18 @@ final class InspectionCalls {
                 () ->
                     calls.callAllShards(
                         ShardRequest.newBuilder().setInspection(wait.request()).build()))
-            .whenComplete(
-                (replies, error) -> {
-                  if (error != null) {
-                    wait.result().completeExceptionally(error);
-                  } else {
-                    receiveProgress(wait, replies.stream().map(ShardReply::getProgress).toList());
-                  }
+            .thenAccept(
+                replies ->
+                    receiveProgress(wait, replies.stream().map(ShardReply::getProgress).toList()))
+            .exceptionally(
+                error -> {
+                  wait.result().completeExceptionally(error);
+                  return null;
                 });
   }
 
   private void receiveProgress(Wait wait, List<ShardProgress> parts) {
+    checkWriteIsInEffect(wait.request().getProgress());
     RepairProgress.Builder total = RepairProgress.newBuilder();
     for (ShardProgress part : parts) {
       total
@@ -235,13 +240,15 @@ final class InspectionCalls {
                     && entry.getValue() >= parts.get(entry.getKey()).getChangedVersion());
   }
 
-  /** The shards may have answered from a recovery that this node has not applied yet. */
+  /**
+   * The shards may have answered from a recovery or rollback that this node has not applied yet.
+   */
   private void confirmCompletion(Wait wait, RepairProgress progress) {
     var _ =
         calls
             .readAfterBarrier(
                 () -> {
-                  checkNoLaterRecovery(wait.request().getProgress().getRevision());
+                  checkWriteIsInEffect(wait.request().getProgress());
                   return wait.result().complete(progress);
                 })
             .exceptionally(wait.result()::completeExceptionally);

@@ -28,6 +28,21 @@ public final class FunctionHistory {
         .orElse(0);
   }
 
+  /**
+   * Whether a write that reported {@code revision} may have changed the function's version. An
+   * overwritten write reports the index before its entry. True if the history ends after {@code
+   * revision}.
+   */
+  public static boolean mayHaveChangedAt(RootRecord row, long revision) {
+    return getVersionAt(row, revision) == 0
+        || countChangesAt(row, revision) > 0
+        || countChangesAt(row, revision + 1) > 1;
+  }
+
+  private static long countChangesAt(RootRecord row, long revision) {
+    return parseEntries(row).filter(entry -> entry.revision() == revision).count();
+  }
+
   /** Returns the value of the row that replaces {@code previous}. */
   static ByteString encodeChange(@Nullable RootRecord previous, int version) {
     return ByteString.copyFromUtf8(

@@ -132,9 +132,10 @@ final class RootLeader {
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
-    if (hasRepeatedEvidenceKey(entry.getWritesList())) {
+    if (mayOverwriteVersion(entry.getWritesList())) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
-      // that reported it could replace that value unread, by compare-and-set.
+      // that reported it could replace that value unread, by compare-and-set, or wait for the
+      // last write's function version in place of its own.
       appendEntry(RESERVATION);
       entry.setFollowsReservedIndex(true);
     }
@@ -142,14 +143,14 @@ final class RootLeader {
     queueFlush();
   }
 
-  private static boolean hasRepeatedEvidenceKey(List<LoggedWrite> writes) {
+  private static boolean mayOverwriteVersion(List<LoggedWrite> writes) {
     if (writes.size() == 1) {
       return false;
     }
     LongOpenHashSet hashes = new LongOpenHashSet();
     for (LoggedWrite write : writes) {
       for (Change change : write.getRequest().getChangesList()) {
-        if ((change.hasPut() || change.hasDeleteEvidence())
+        if ((change.hasPut() || change.hasDeleteEvidence() || change.hasSetFunctionVersion())
             && !hashes.add(Changes.getHash(change))) {
           return true;
         }
