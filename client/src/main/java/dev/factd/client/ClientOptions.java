@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxPendingCount the limit of unfinished calls, for lookups, writes, other reads and other
  *     changes each
  * @param receiveBufferBytes about how much each stream and each consumer reads ahead
+ * @param minEpoch the client uses no node with a lower recovery epoch; a recovery or restore prints
+ *     the value
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -34,7 +36,8 @@ public record ClientOptions(
     @Nullable Path caFile,
     @Nullable String token,
     int maxPendingCount,
-    int receiveBufferBytes)
+    int receiveBufferBytes,
+    long minEpoch)
     implements ConnectionSettings {
   /** Exceeds the longest hold of a write, which is 16 s. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
@@ -67,6 +70,7 @@ public record ClientOptions(
         "receiveBufferBytes must be at least %s, got %s",
         MIN_RECEIVE_BUFFER_BYTES,
         receiveBufferBytes);
+    checkArgument(minEpoch >= 0, "minEpoch must not be negative, got %s", minEpoch);
     if (token != null) {
       token = token.strip();
       // gRPC drops a header with other characters, and logs its value.
@@ -84,7 +88,8 @@ public record ClientOptions(
         null,
         null,
         DEFAULT_MAX_PENDING_COUNT,
-        ChannelFactory.DEFAULT_WINDOW_BYTES);
+        ChannelFactory.DEFAULT_WINDOW_BYTES,
+        0);
   }
 
   /** Parses comma-separated endpoints. */
@@ -94,32 +99,37 @@ public record ClientOptions(
 
   public ClientOptions withTimeout(Duration timeout) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   public ClientOptions withPinned(boolean isPinned) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   public ClientOptions withCaFile(@Nullable Path caFile) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   public ClientOptions withToken(@Nullable String token) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   public ClientOptions withMaxPendingCount(int maxPendingCount) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   public ClientOptions withReceiveBufferBytes(int receiveBufferBytes) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes);
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+  }
+
+  public ClientOptions withMinEpoch(long minEpoch) {
+    return new ClientOptions(
+        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
   }
 
   /** Omits the token. */

@@ -31,5 +31,16 @@ public final class Headers {
   public static final Metadata.Key<String> RECOVERY_EPOCH =
       Metadata.Key.of("factd-recovery-epoch", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** The lowest {@link #RECOVERY_EPOCH} of a node that may serve the call, in decimal. */
+  public static final Metadata.Key<String> MIN_EPOCH =
+      Metadata.Key.of("factd-min-epoch", Metadata.ASCII_STRING_MARSHALLER);
+
+  /**
+   * A {@link HistoryPosition}. In a request, the latest that the client has received: a cluster
+   * whose history lacks it refuses the call. In a response, that of the node.
+   */
+  public static final Metadata.Key<String> POSITION =
+      Metadata.Key.of("factd-position", Metadata.ASCII_STRING_MARSHALLER);
+
   private Headers() {}
 }

@@ -161,7 +161,7 @@ final class Server {
             getBindAddress(ownNode.getClientAddress()),
             node,
             transport.getClusterUid()::getValue,
-            node::getRecoveryEpoch,
+            node::getTermHistory,
             credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
             new RelayInterceptor(
                 options.nodeId,
@@ -179,7 +179,7 @@ final class Server {
               ownNode.getClientAddress(),
               directory.getPath(),
               credentials);
-      new HttpGateway(config, node, node::getRecoveryEpoch).start();
+      new HttpGateway(config, node, node::getTermHistory).start();
     }
   }
 

@@ -41,11 +41,13 @@ final class NodeChannels implements AutoCloseable {
   private final Map<String, Optional<Channel>> channelsByAddress = new HashMap<>();
   private final ChannelFactory channelFactory;
   private final List<String> endpoints;
+  private final long minEpoch;
   private final Topology topology;
 
   NodeChannels(ClientOptions options, Topology topology) {
     this.channelFactory = new ChannelFactory(options.caFile(), options.token(), loops.next());
     this.endpoints = options.endpoints();
+    this.minEpoch = options.minEpoch();
     this.topology = topology;
   }
 
@@ -62,6 +64,7 @@ final class NodeChannels implements AutoCloseable {
     Metadata headers = new Metadata();
     headers.put(Headers.CLUSTER_UID, Long.toString(topology.getClusterUid()));
     headers.put(Headers.RESTORE_REVISION, Long.toString(topology.getRestoreRevision()));
+    headers.put(Headers.MIN_EPOCH, Long.toString(minEpoch));
     headers.put(Headers.NODE_ID, Integer.toString(nodeId));
     for (String address : addresses) {
       Optional<Channel> channel = channelsByAddress.computeIfAbsent(address, this::probeAddress);

@@ -1,6 +1,7 @@
 package dev.factd.cli.common;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
@@ -50,6 +51,14 @@ public final class ConnectionOptions {
       description = "How long each request is retried. Default: 20s.")
   @Nullable Duration timeout;
 
+  @Option(
+      names = "--min-epoch",
+      paramLabel = "EPOCH",
+      defaultValue = "${env:FACTD_MIN_EPOCH}",
+      description =
+          "Use no node from before the recovery or restore that printed this epoch. Default: FACTD_MIN_EPOCH.")
+  private @Nullable String minEpoch;
+
   /** Returns a client that has reached a node. */
   public FactdClient connect() throws IOException {
     ClientOptions options = toClientOptions();
@@ -88,6 +97,15 @@ public final class ConnectionOptions {
             "--timeout must be from 1ms to " + ClientOptions.MAX_TIMEOUT.toHours() + "h");
       }
       options = options.withTimeout(timeout);
+    }
+    if (minEpoch != null && !minEpoch.isBlank()) {
+      Long epoch = Longs.tryParse(minEpoch.strip());
+      if (epoch == null || epoch < 0) {
+        throw CommandException.createInvalidInput(
+            "--min-epoch or FACTD_MIN_EPOCH must be a non-negative integer, got '%s'"
+                .formatted(minEpoch));
+      }
+      options = options.withMinEpoch(epoch);
     }
     if (caFile != null) {
       // The path keeps its symbolic links, because a rotation may change their targets.

@@ -69,7 +69,7 @@ public final class Cluster {
   private final EventLoopGroup loopGroup;
   private final EventLoop loop;
   private final ChannelFactory channelFactory;
-  private final ClusterIdentity identity = new ClusterIdentity();
+  private final ClusterIdentity identity;
   private final NodeSelector selector = new NodeSelector();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
@@ -97,6 +97,7 @@ public final class Cluster {
 
   private Cluster(ConnectionSettings settings) {
     this.settings = settings;
+    identity = new ClusterIdentity(settings.minEpoch());
     connectivity = "no response from " + settings.endpoints();
     loopGroup =
         new MultiThreadIoEventLoopGroup(

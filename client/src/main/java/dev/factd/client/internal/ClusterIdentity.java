@@ -1,8 +1,11 @@
 package dev.factd.client.internal;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.factd.protocol.Headers;
+import dev.factd.protocol.HistoryPosition;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.StreamPositions;
 import dev.factd.protocol.Topology;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -18,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Binds a client to the first cluster that answers, and to the newest recovery epoch that it has
- * seen. Every response passes through it. One from another cluster or an older epoch ends its call
- * with UNAVAILABLE. I/O thread only.
+ * Binds a client to the first cluster that answers, and to the newest recovery epoch and position
+ * that it has seen. Every response passes through it. One from another cluster or an older epoch
+ * ends its call with UNAVAILABLE. I/O thread only.
  */
 final class ClusterIdentity {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
@@ -29,6 +32,11 @@ final class ClusterIdentity {
   private long reportedUid;
   private long restoreRevision;
   private long recoveryEpoch;
+  private HistoryPosition position = HistoryPosition.START;
+
+  ClusterIdentity(long minEpoch) {
+    recoveryEpoch = minEpoch;
+  }
 
   /**
    * A restored cluster has the same uid, and may run beside the original. So only an endpoint that
@@ -55,6 +63,10 @@ final class ClusterIdentity {
         if (!isConfigured) {
           headers.put(Headers.RESTORE_REVISION, Long.toString(restoreRevision));
         }
+        if (recoveryEpoch > position.epoch()) {
+          headers.put(Headers.MIN_EPOCH, Long.toString(recoveryEpoch));
+        }
+        headers.put(Headers.POSITION, position.toString());
         super.start(new ResponseFilter<>(listener, this, method), headers);
       }
     };
@@ -86,6 +98,16 @@ final class ClusterIdentity {
     return topology.getClusterUid() == clusterUid;
   }
 
+  /** A node reports its position only if its history continues from that of the call. */
+  private void advancePosition(@Nullable String text) {
+    if (!Strings.isNullOrEmpty(text)) {
+      HistoryPosition received = HistoryPosition.parse(text);
+      if (received.isAfter(position)) {
+        position = received;
+      }
+    }
+  }
+
   private static @Nullable Long readEpoch(Metadata metadata) {
     String text = metadata.get(Headers.RECOVERY_EPOCH);
     return text == null ? null : Longs.tryParse(text);
@@ -95,6 +117,7 @@ final class ClusterIdentity {
     private final ClientCall<?, R> call;
     private final boolean isUnary;
     private long callEpoch;
+    private @Nullable String headerPosition;
     private @Nullable Status refusal;
 
     ResponseFilter(
@@ -108,6 +131,7 @@ final class ClusterIdentity {
     public void onHeaders(Metadata headers) {
       Long epoch = readEpoch(headers);
       callEpoch = epoch == null ? 0 : epoch;
+      headerPosition = headers.get(Headers.POSITION);
       super.onHeaders(headers);
     }
 
@@ -118,6 +142,9 @@ final class ClusterIdentity {
       }
       refusal = checkResponse(response);
       if (refusal == null) {
+        advancePosition(headerPosition);
+        headerPosition = null;
+        advancePosition(StreamPositions.getPosition(response));
         super.onMessage(response);
       } else {
         call.cancel(refusal.getDescription(), null);
@@ -130,6 +157,10 @@ final class ClusterIdentity {
     }
 
     private @Nullable Status checkResponse(R response) {
+      if (clusterUid == 0 && callEpoch < recoveryEpoch) {
+        // A node below the minimum epoch must not bind the client to its cluster.
+        return checkEpoch(callEpoch);
+      }
       Status mismatch = null;
       if (response instanceof NodeStatus status) {
         mismatch = checkClusterUid(status.getTopology());
@@ -172,7 +203,7 @@ final class ClusterIdentity {
                   + epoch
                   + ", and the client has seen "
                   + recoveryEpoch
-                  + ": the node is catching up, or a recovery or restore has dropped it");
+                  + " or has it as its minimum: the node is catching up, or a recovery or restore has dropped it");
     }
   }
 }

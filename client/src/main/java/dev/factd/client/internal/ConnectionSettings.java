@@ -15,4 +15,6 @@ public interface ConnectionSettings {
   @Nullable String token();
 
   int receiveBufferBytes();
+
+  long minEpoch();
 }

@@ -13,6 +13,7 @@ import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
+import dev.factd.core.root.TermHistory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
@@ -101,6 +102,10 @@ public final class Node implements NodeApi {
   /** Returns the first revision after the last recovery or restore, or 0. */
   public long getRecoveryEpoch() {
     return member.getRecoveryEpoch();
+  }
+
+  public TermHistory getTermHistory() {
+    return member.root.getTermHistory();
   }
 
   /** Hands over this node's leaderships, so that its stop needs no election timeout. */

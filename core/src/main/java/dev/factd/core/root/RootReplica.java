@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -45,6 +46,7 @@ public final class RootReplica implements StateMachine {
   public static final long NO_TERM = 0;
 
   private final long foundingUid;
+  private final SplittableRandom termIds;
   private final EventLoop loop;
   private final LeaderDirectory directory;
   private final BiConsumer<Integer, PeerMessage> sender;
@@ -85,6 +87,7 @@ public final class RootReplica implements StateMachine {
     this.loop = loop;
     // Positive, and exact as a JSON number.
     this.foundingUid = incarnation >>> 11 | 1;
+    this.termIds = new SplittableRandom(incarnation);
     this.directory = directory;
     this.sender = sender;
     this.budgets = budgets;
@@ -182,6 +185,11 @@ public final class RootReplica implements StateMachine {
 
   public EvidenceTable getTable() {
     return state.table;
+  }
+
+  /** Any thread may call it. */
+  public TermHistory getTermHistory() {
+    return state.termHistory;
   }
 
   public Barrier getBarrier() {
@@ -327,12 +335,12 @@ public final class RootReplica implements StateMachine {
     leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing());
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
+    RootEntry.Builder firstEntry =
+        RootEntry.newBuilder().setTermId(termIds.nextLong(1, Long.MAX_VALUE));
     if (state.layout.getGeneration() == 0) {
-      leader.appendEntry(
-          RootEntry.newBuilder()
-              .setLayout(initialLayout.toBuilder().setClusterUid(foundingUid))
-              .build());
+      firstEntry.setLayout(initialLayout.toBuilder().setClusterUid(foundingUid));
     }
+    leader.appendEntry(firstEntry.build());
     listener.announceLeadership();
   }
 

@@ -29,6 +29,11 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.replaceRows(rows);
       // After the rows, so that a reader of the old rows has recorded the old epoch.
       state.table.setRecoveryEpoch(header.getRecoveryEpoch());
+      long epoch = Math.max(header.getRecoveryEpoch(), header.getLayout().getRestoreRevision());
+      state.termHistory =
+          header.getTermsCount() == 0
+              ? TermHistory.createWithoutTerms(epoch, header.getRevision())
+              : new TermHistory(epoch, header.getRevision(), header.getTermsList());
       // A recovery may have lost the entry that dropped later tombstones.
       state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
@@ -52,6 +57,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
             .setConfirmedRevision(state.confirmedRevision)
+            .addAllTerms(state.termHistory.terms())
             .setLayout(state.layout)
             .putAllHoldPolicies(state.holdPolicies)
             .build();

@@ -50,6 +50,9 @@ final class RootState {
    */
   long confirmedRevision;
 
+  /** Any thread may read it. It has a revision before {@link #table} shows a part of that. */
+  volatile TermHistory termHistory = TermHistory.createWithoutTerms(0, 0);
+
   // The rows of the entry being applied. Other threads read the table at any moment, and must
   // never see two values of a key with one version, so only a key's last row reaches it.
   private final Long2ObjectLinkedOpenHashMap<StagedRow> stagedRows =
@@ -75,6 +78,7 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
+    termHistory = termHistory.withRevision(revision, entry.getTermId());
     isFormatOne = entry.getFormatVersion() == 0;
     isBeforeFormatThree = entry.getFormatVersion() < 3;
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
@@ -123,6 +127,7 @@ final class RootState {
    */
   void startEpoch(long epoch) {
     table.setRecoveryEpoch(epoch);
+    termHistory = TermHistory.createWithoutTerms(epoch, epoch);
     if (confirmedRevision > 0) {
       for (long hash : table.getRows().getRecords(KeyHash.EVIDENCE).collectAll()) {
         RootRecord row = table.getRecord(hash);

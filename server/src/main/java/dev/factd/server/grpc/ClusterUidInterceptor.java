@@ -3,6 +3,7 @@ package dev.factd.server.grpc;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Headers;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -27,6 +28,10 @@ final class ClusterUidInterceptor implements ServerInterceptor {
     this.clusterUid = clusterUid;
   }
 
+  static boolean describesNode(MethodDescriptor<?, ?> method) {
+    return EXEMPT_METHODS.contains(method.getFullMethodName());
+  }
+
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -34,7 +39,7 @@ final class ClusterUidInterceptor implements ServerInterceptor {
     long actual = clusterUid.getAsLong();
     if (expected == null
         || expected.equals(Long.toString(actual))
-        || EXEMPT_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+        || describesNode(call.getMethodDescriptor())) {
       return next.startCall(call, headers);
     }
     call.close(

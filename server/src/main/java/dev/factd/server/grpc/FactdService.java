@@ -328,7 +328,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     return Context.current()::isCancelled;
   }
 
-  private static EventExecutor findCurrentLoop(EventExecutorGroup ioLoops) {
+  static EventExecutor findCurrentLoop(EventExecutorGroup ioLoops) {
     for (EventExecutor loop : ioLoops) {
       if (loop.inEventLoop()) {
         return loop;

@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import com.google.common.base.Throwables;
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.Limits;
 import dev.factd.server.metrics.HealthProbe;
 import dev.factd.server.runtime.FairIoLoop;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,7 @@ public final class GrpcServer implements Closeable {
       InetSocketAddress address,
       NodeApi node,
       LongSupplier clusterUid,
-      LongSupplier recoveryEpoch,
+      Supplier<TermHistory> history,
       Authorizer authorizer,
       ServerInterceptor relay,
       @Nullable SslContext sslContext,
@@ -88,8 +90,10 @@ public final class GrpcServer implements Closeable {
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
             .intercept(uploadLimiter)
+            .intercept(
+                new HistoryInterceptor(node, history, () -> FactdService.findCurrentLoop(ioLoops)))
             // The last interceptor runs first, so a relayed call keeps the epoch of its target.
-            .intercept(new RecoveryEpochInterceptor(recoveryEpoch))
+            .intercept(new RecoveryEpochInterceptor(() -> history.get().epoch()))
             .intercept(relay)
             .intercept(streamLimiter)
             .intercept(new RestoreInterceptor(node::getRestoreRevision))

@@ -90,7 +90,9 @@ public final class RelayInterceptor implements ServerInterceptor {
   private <Q, R> ServerCall.Listener<Q> startRelay(
       ServerCall<Q, R> call, Metadata headers, int targetId) {
     Metadata relayedHeaders = new Metadata();
-    relayedHeaders.merge(headers, Set.of(Headers.AUTHORIZATION, Headers.CLUSTER_UID));
+    relayedHeaders.merge(
+        headers,
+        Set.of(Headers.AUTHORIZATION, Headers.CLUSTER_UID, Headers.MIN_EPOCH, Headers.POSITION));
     relayedHeaders.put(Headers.NODE_ID, Integer.toString(targetId));
     relayedHeaders.put(RELAYED, Integer.toString(nodeId));
     RelayedCall<Q, R> relayedCall = new RelayedCall<>(call, targetId, loop, isLinkCut, budget);

@@ -110,7 +110,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
   private static Metadata selectRelayedHeaders(Metadata targetHeaders) {
     Metadata headers = new Metadata();
-    headers.merge(targetHeaders, Set.of(Headers.RECOVERY_EPOCH));
+    headers.merge(targetHeaders, Set.of(Headers.RECOVERY_EPOCH, Headers.POSITION));
     return headers;
   }
 

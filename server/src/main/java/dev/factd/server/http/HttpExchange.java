@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.api.Cancellation;
+import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.Headers;
+import dev.factd.protocol.HistoryPosition;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -24,7 +26,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,7 @@ final class HttpExchange {
   private static final Pattern TARGET = Pattern.compile("(?i:https?://[^/]*)?(/[^?#]*)\\??([^#]*)");
 
   private final HttpConnection connection;
-  private final LongSupplier recoveryEpoch;
+  private final Supplier<TermHistory> history;
   private final HttpHeaders responseHeaders =
       new DefaultHttpHeaders()
           .set("Cache-Control", "no-store")
@@ -55,11 +57,12 @@ final class HttpExchange {
   private boolean hasUnreadBody;
   private boolean isKeepAlive;
   private boolean isStreaming;
+  private boolean hasPositionHeader;
   private Duration writeTimeout;
 
-  HttpExchange(HttpConnection connection, LongSupplier recoveryEpoch, Duration writeTimeout) {
+  HttpExchange(HttpConnection connection, Supplier<TermHistory> history, Duration writeTimeout) {
     this.writeTimeout = writeTimeout;
-    this.recoveryEpoch = recoveryEpoch;
+    this.history = history;
     this.connection = connection;
   }
 
@@ -96,6 +99,11 @@ final class HttpExchange {
 
   HttpHeaders getResponseHeaders() {
     return responseHeaders;
+  }
+
+  /** Call it only if the history continues from the client's position, which this one replaces. */
+  void enablePositionHeader() {
+    hasPositionHeader = true;
   }
 
   Cancellation watchDisconnection() {
@@ -198,7 +206,11 @@ final class HttpExchange {
     // A client that got no 100 Continue may or may not send its body.
     isKeepAlive &= !isContinueExpected;
     response.headers().add(responseHeaders).set("Content-Type", contentType);
-    response.headers().set(Headers.RECOVERY_EPOCH.name(), recoveryEpoch.getAsLong());
+    HistoryPosition position = history.get().getPosition();
+    response.headers().set(Headers.RECOVERY_EPOCH.name(), position.epoch());
+    if (hasPositionHeader) {
+      response.headers().set(Headers.POSITION.name(), position.toString());
+    }
     HttpUtil.setKeepAlive(response, isKeepAlive);
     connection.writeMessage(response, writeTimeout);
   }

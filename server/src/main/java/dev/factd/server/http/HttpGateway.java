@@ -3,8 +3,10 @@ package dev.factd.server.http;
 import static java.util.stream.Collectors.joining;
 
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.server.grpc.ConnectionLimiter;
+import dev.factd.server.grpc.HistoryRequirement;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
@@ -26,7 +28,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -47,20 +49,23 @@ public final class HttpGateway {
 
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final HttpConfig config;
-  private final LongSupplier recoveryEpoch;
+  private final NodeApi node;
+  private final Supplier<TermHistory> history;
   private final Duration writeTimeout;
   private final List<Route> routes;
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
 
-  public HttpGateway(HttpConfig config, NodeApi node, LongSupplier recoveryEpoch) {
-    this(config, node, recoveryEpoch, WRITE_TIMEOUT);
+  public HttpGateway(HttpConfig config, NodeApi node, Supplier<TermHistory> history) {
+    this(config, node, history, WRITE_TIMEOUT);
   }
 
   /** {@code writeTimeout} limits how long a client may leave one chunk of a response unread. */
-  HttpGateway(HttpConfig config, NodeApi node, LongSupplier recoveryEpoch, Duration writeTimeout) {
+  HttpGateway(
+      HttpConfig config, NodeApi node, Supplier<TermHistory> history, Duration writeTimeout) {
     this.writeTimeout = writeTimeout;
-    this.recoveryEpoch = recoveryEpoch;
+    this.node = node;
+    this.history = history;
     this.config = config;
     routes =
         Stream.of(
@@ -128,7 +133,7 @@ public final class HttpGateway {
     try {
       HttpExchange exchange;
       do {
-        exchange = new HttpExchange(connection, recoveryEpoch, writeTimeout);
+        exchange = new HttpExchange(connection, history, writeTimeout);
         handleExchange(exchange);
       } while (exchange.finishResponse());
     } catch (IOException | HttpException _) {
@@ -165,6 +170,12 @@ public final class HttpGateway {
             : credentials
                 .getAuthorizer()
                 .authorize(exchange.getRequestHeaders().get("Authorization"), route.role());
+    HistoryRequirement requirement =
+        HistoryRequirement.parseHeaders(key -> exchange.getRequestHeaders().get(key.name()));
+    if (!requirement.isSatisfiedBy(history.get())) {
+      requirement.checkAfterBarrier(node, history).join();
+    }
+    exchange.enablePositionHeader();
     try (HttpCall call =
         new HttpCall(exchange, route, grant, bodyBudget, responseBudget.createReservation())) {
       if (!route.hasBody()) {

@@ -14,6 +14,7 @@ import com.google.protobuf.BytesValue;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
+import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetRequest;
@@ -151,7 +152,7 @@ final class GrpcServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
             () -> 0,
-            () -> recoveryEpoch,
+            () -> TermHistory.createWithoutTerms(recoveryEpoch, recoveryEpoch),
             (_, _) -> () -> grant.checkNotRevoked(),
             new RelayInterceptor(
                 nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),

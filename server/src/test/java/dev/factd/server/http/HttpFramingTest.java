@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -50,7 +51,11 @@ final class HttpFramingTest {
     ports = PortReservation.reserveAny(1);
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort());
-    new HttpGateway(new HttpConfig(address, List.of(), "", directory, null), node, () -> 7).start();
+    new HttpGateway(
+            new HttpConfig(address, List.of(), "", directory, null),
+            node,
+            () -> TermHistory.createWithoutTerms(7, 7))
+        .start();
   }
 
   @AfterAll

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.GetResponse;
@@ -52,7 +53,7 @@ final class HttpResponseTest {
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort());
     HttpConfig config = new HttpConfig(address, List.of(), "", directory, null);
-    new HttpGateway(config, node, () -> 0, writeTimeout).start();
+    new HttpGateway(config, node, () -> TermHistory.createWithoutTerms(0, 0), writeTimeout).start();
   }
 
   private HttpResponse<InputStream> sendGet() throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeApi;
+import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,7 +29,10 @@ final class LivenessProbeTest {
       String endpoint = "127.0.0.1:" + ports.getBasePort();
       InetSocketAddress address =
           new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), ports.getBasePort());
-      new HttpGateway(new HttpConfig(address, List.of(), endpoint, directory, null), node, () -> 0)
+      new HttpGateway(
+              new HttpConfig(address, List.of(), endpoint, directory, null),
+              node,
+              () -> TermHistory.createWithoutTerms(0, 0))
           .start();
 
       HttpResponse<String> response =

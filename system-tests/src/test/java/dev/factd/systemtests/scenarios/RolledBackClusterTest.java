@@ -1,0 +1,74 @@
+package dev.factd.systemtests.scenarios;
+
+import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import dev.factd.launcher.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every data directory is replaced by an older copy, as by a revert of disk snapshots. */
+class RolledBackClusterTest {
+  @TempDir Path directory;
+
+  @ConcurrentTest
+  void runningClientIsRefusedUntilAnOperatorAcceptsTheLoss() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      FactdClient client = cluster.getClient();
+      client.put("stock", encodeNumber(1));
+      node.saveDataDirectory();
+      for (int index = 0; index < 20; index++) {
+        client.put("filler", encodeNumber(index));
+      }
+      long lostVersion = client.put("stock", encodeNumber(2)).getVersion();
+      node.restoreDataDirectory();
+      node.restart();
+
+      FactdClient view = client.withTimeout(Duration.ofSeconds(1));
+      assertRefused(() -> view.get("stock"), "history lacks revision");
+      long value = 100;
+      try (FactdClient newClient = FactdClient.connect(cluster.getOptions())) {
+        while (newClient.put("stock", encodeNumber(value)).getVersion() < lostVersion) {
+          value++;
+        }
+      }
+      assertRefused(() -> view.lookup("quote"), "history lacks revision");
+      assertRefused(
+          () -> view.compareAndSet("stock", lostVersion, encodeNumber(3)),
+          "history lacks revision");
+
+      node.restart("--trust-disk");
+      assertThat(client.get("stock").getValue()).isEqualTo(encodeNumber(value));
+    }
+  }
+
+  @ConcurrentTest
+  void clusterBelowTheMinimumEpochAppliesNoWrite() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1");
+        FactdClient client = FactdClient.connect(cluster.getOptions().withMinEpoch(7))) {
+      FactdClient view = client.withTimeout(Duration.ofSeconds(1));
+
+      assertRefused(() -> view.put("rate", encodeNumber(1)), "the node has recovery epoch 0");
+
+      cluster.getProcesses().getNode(0).restart("--trust-disk");
+      assertThat(client.get("rate").getVersion()).isZero();
+    }
+  }
+
+  /** A call may also time out before a node answers, but it must never succeed. */
+  private static void assertRefused(Runnable call, String expectedMessage) {
+    waitUntil(
+        "the error contains: " + expectedMessage,
+        () -> {
+          Throwable error = catchThrowable(call::run);
+          assertThat(error).isInstanceOf(FactdException.class);
+          return String.valueOf(error.getMessage()).contains(expectedMessage);
+        });
+  }
+}
