@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 from weakref import WeakSet, ref
@@ -41,19 +41,24 @@ class Cluster:
         self.options = (
             ClientOptions(options) if isinstance(options, str) else options or ClientOptions.from_environment()
         )
+        self._closed = SignalSafeEvent()
+        self._ca_certificates = self._read_ca_file()
+        # Collecting the channels of a parent process would call gRPC.
+        self._inherited_connections: list[Connection] = []
+        self._create_process_state()
+        self.identity = ClusterIdentity(self._lock)
+
+    def _create_process_state(self) -> None:
         self.topology = Topology()
         # It also guards the identity and the connections.
         self._lock = threading.RLock()
         # The locks of the client that its caller's thread can hold, and that closing needs.
         self.client_locks = [self._lock]
-        self.identity = ClusterIdentity(self._lock)
-        self._closed = SignalSafeEvent()
         self._connections_by_address: dict[str, Connection] = {}
         # Includes the replaced connections that still have calls.
         self._all_connections: WeakSet[Connection] = WeakSet()
         # The addresses with a replaced connection that may still open.
         self._opening_addresses: set[str] = set()
-        self._ca_certificates = self._read_ca_file()
         # In order of preference.
         self._addresses = self.options.list_endpoints()
         random.shuffle(self._addresses)
@@ -62,11 +67,18 @@ class Cluster:
         with self._lock:
             self._closed.set()
             connections = list(self._all_connections)
-        deadline = time.monotonic() + _CLOSE_TIMEOUT_S
-        for connection in connections:
-            connection.start_closing()
-        for connection in connections:
-            connection.closed.wait(deadline - time.monotonic())
+        _close_connections(connections)
+
+    def prepare_fork(self, after_fork: ExitStack) -> None:
+        after_fork.enter_context(self._lock)
+        self._connections_by_address.clear()
+        _close_connections(list(self._all_connections))
+
+    def reset_in_child(self) -> None:
+        """Keep the identity of the cluster, and drop what belongs to the parent's threads."""
+        self._inherited_connections.extend(self._all_connections)
+        self._create_process_state()
+        self.identity = self.identity.copy_with_lock(self._lock)
 
     def create_lock(self) -> threading.RLock:
         self.client_locks.append(lock := threading.RLock())
@@ -195,6 +207,7 @@ class Cluster:
                 successor = self._connections_by_address.get(connection.address)
                 if (
                     connection.has_response
+                    and not connection.is_closing
                     and connection.ca_certificates == self._ca_certificates
                     and not (successor and successor.has_response)
                 ):
@@ -220,6 +233,8 @@ class Cluster:
     def _acquire_connection(self, route: str | Connection) -> Connection:
         """Add a reference for a call. Keep the lock until it has started, or gRPC may meet a closed channel."""
         self.check_is_open()
+        if isinstance(route, Connection) and route.is_closing:
+            route = route.address
         if isinstance(route, str):
             if route not in self._connections_by_address:
                 self._connections_by_address[route] = Connection(route, self._ca_certificates, self._lock)
@@ -230,6 +245,15 @@ class Cluster:
 
     def _read_ca_file(self) -> bytes | None:
         return None if self.options.ca_file is None else Path(self.options.ca_file).read_bytes()
+
+
+def _close_connections(connections: list[Connection]) -> None:
+    deadline = time.monotonic() + _CLOSE_TIMEOUT_S
+    for connection in connections:
+        if not connection.closed.is_set():
+            connection.start_closing()
+    for connection in connections:
+        connection.closed.wait(deadline - time.monotonic())
 
 
 def _poll_topologies(cluster_reference: ref[Cluster], closed: SignalSafeEvent) -> None:

@@ -3,10 +3,12 @@
 import threading
 import time
 from contextlib import suppress
+from copy import copy
 
 import grpc
 
 from factd._event import SignalSafeEvent
+from factd._fork import record_connection
 from factd._limits import MAX_MESSAGE_BYTES
 from factd.errors import FactdError, convert_rpc_error, create_unavailable
 
@@ -35,7 +37,9 @@ class Connection:
         self.min_reconnect_time = time.monotonic() + _MIN_CONNECTION_AGE_S
         self.ca_certificates = ca_certificates
         self.has_response = False
+        self.is_closing = False
         self.closed = SignalSafeEvent()
+        record_connection()
         if ca_certificates is None:
             self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
         else:
@@ -61,6 +65,7 @@ class Connection:
             self.channel.close()
             self.closed.set()
 
+        self.is_closing = True
         # No thread can start while the interpreter exits.
         with suppress(RuntimeError):
             threading.Thread(target=close_channel, name="factd-close", daemon=True).start()
@@ -74,6 +79,11 @@ class ClusterIdentity:
         self.restore_revision = 0
         self._recovery_epoch = 0
         self._lock = lock
+
+    def copy_with_lock(self, lock: threading.RLock) -> "ClusterIdentity":
+        identity = copy(self)
+        identity._lock = lock
+        return identity
 
     def check_cluster_uid(self, address: str, cluster_uid: int, restore_revision: int) -> None:
         with self._lock:

@@ -35,6 +35,12 @@ def check_key(key: str) -> None:
         raise create_invalid_argument(f"key must have 1 to {MAX_KEY_BYTES} bytes, got {len(key.encode())}")
 
 
+def check_key_collection(keys: Iterable[str]) -> None:
+    """A str is an Iterable[str] of its characters, so no type checker reports it."""
+    if isinstance(keys, str | bytes):
+        raise TypeError(f"keys must be a collection of keys, got the single {type(keys).__name__} {keys!r}")
+
+
 def check_value(value: bytes) -> None:
     if not isinstance(value, bytes):
         raise TypeError(f"the value must be bytes, got {type(value).__name__}")

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from typing import Self
 
 from factd._event import SignalSafeEvent
+from factd._fork import ProcessOwner
 from factd._limits import clamp_timeout
 from factd._streams import LOGGER
 
@@ -14,6 +15,7 @@ class Termination:
     def __init__(self, service_name: str) -> None:
         self.event = SignalSafeEvent()
         self.error: BaseException | None = None
+        self.owner = ProcessOwner(service_name)
         self._service_name = service_name
 
     def stop_service(self, error: BaseException | None = None) -> None:
@@ -31,6 +33,7 @@ class Service(ABC):
 
     def wait_for_termination(self, timeout_s: float | None = None) -> bool:
         """Return True once closed, or False after `timeout_s`. Raise the error that stopped it, if any."""
+        self._termination.owner.check_is_current()
         has_stopped = self._termination.event.wait(None if timeout_s is None else clamp_timeout(timeout_s))
         if self._termination.error:
             raise self._termination.error

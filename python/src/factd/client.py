@@ -7,7 +7,8 @@ from typing import Self, TypeVar
 
 from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
-from factd._limits import check_value, convert_to_milliseconds, split_into_batches
+from factd._fork import add_fork_listener
+from factd._limits import check_key_collection, check_value, convert_to_milliseconds, split_into_batches
 from factd._lookups import look_up_batch
 from factd._signals import run_close
 from factd._writes import Writer
@@ -59,7 +60,7 @@ _Page = TypeVar("_Page", ScanEvidenceResponse, ScanFactsResponse, ListFactsRespo
 
 
 class Client:
-    """Reads and writes a cluster. Thread-safe. It connects at its first call, and must not be used across a fork.
+    """Reads and writes a cluster. Thread-safe. It connects at its first call, and again after a fork.
 
     Args:
         options: The cluster, as ClientOptions or as endpoints. The default comes from the environment.
@@ -70,6 +71,7 @@ class Client:
         self._writer = Writer(self._cluster)
         # The open consumers and publishers, in the order of their creation.
         self._children: dict[NoticeConsumer | Publisher, None] = {}
+        add_fork_listener(self)
 
     def __enter__(self) -> Self:
         return self
@@ -89,6 +91,15 @@ class Client:
             stack.callback(self._cluster.close)
             for child in self._children.copy():
                 stack.callback(child.close)
+
+    def _prepare_fork(self, after_fork: ExitStack) -> None:
+        self._cluster.prepare_fork(after_fork)
+
+    def _reset_in_child(self) -> None:
+        self._cluster.reset_in_child()
+        # With the parent's client id, the cluster would take the child's writes for retries.
+        self._writer = Writer(self._cluster)
+        self._children = {}
 
     def _remove_child(self, child: NoticeConsumer | Publisher) -> None:
         self._children.pop(child, None)
@@ -118,6 +129,7 @@ class Client:
 
     def get_all(self, keys: Iterable[str]) -> GetResponse:
         """Read evidence records at one revision."""
+        check_key_collection(keys)
         return send_read(self._cluster, "Get", GetRequest(keys=keys), GetResponse)
 
     def scan_evidence(self, prefix: str = "") -> Iterator[EvidenceRecord]:
@@ -163,6 +175,7 @@ class Client:
         self, keys: Iterable[str], *, wait_s: float = 0, include_stale_value: bool = False
     ) -> list[LookupResult]:
         """Look up any number of facts. Their results may hold at different revisions."""
+        check_key_collection(keys)
         wait_deadline = time.monotonic() + wait_s
 
         def look_up_keys(batch: list[str]) -> list[LookupResult]:
@@ -180,6 +193,7 @@ class Client:
 
     def lookup_consistent(self, keys: Iterable[str], *, wait_s: float = 0) -> LookupResponse:
         """Look up facts whose VALID results all hold at the response's `revision`."""
+        check_key_collection(keys)
         return look_up_batch(self._cluster, list(keys), time.monotonic() + wait_s, is_consistent=True)
 
     def explain(self, key: str) -> ExplainResponse:

@@ -50,6 +50,8 @@ class NoticeConsumer(Service):
 
     def close(self) -> None:
         """Stop after the running call of the handler, for which this waits up to the client's timeout."""
+        if not self._termination.owner.is_current():
+            return
         self._termination.stop_service()
         self._receiver.batches.put(None)
         if threading.current_thread() is not self._thread:

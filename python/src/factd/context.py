@@ -4,7 +4,8 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from itertools import groupby
 
-from factd._limits import BATCH_COUNT, check_key
+from factd._fork import ProcessOwner
+from factd._limits import BATCH_COUNT, check_key, check_key_collection
 from factd.v1.common_pb2 import InputKey, KeyKind
 from factd.v1.facts_pb2 import FencingToken
 from factd.v1.work_pb2 import Input, Lease
@@ -32,6 +33,7 @@ class FactContext:
         # For each input, the count of those that were read before its batch.
         self._read_order: dict[int, int] = {}
         self._thread_id = threading.get_ident()
+        self._owner = ProcessOwner("the context")
         self._add_inputs(lease.inputs)
 
     @property
@@ -80,8 +82,10 @@ class FactContext:
         return True
 
     def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
-        if threading.get_ident() != self._thread_id:
+        # The thread of a forked child has the id of the thread that forked.
+        if threading.get_ident() != self._thread_id or not self._owner.is_current():
             raise RuntimeError("only the function's own thread may read inputs")
+        check_key_collection(keys)
         requested = [(kind, key) for key in keys]
         while True:
             self._read_indexes.update(self._indexes[item] for item in requested if item in self._indexes)

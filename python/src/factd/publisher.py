@@ -7,13 +7,15 @@ from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from multiprocessing.util import Finalize
 
 from factd._cluster import Cluster
 from factd._event import SignalSafeEvent
+from factd._fork import ProcessOwner
 from factd._limits import check_key, check_value, split_into_batches
 from factd._locks import LockSet
 from factd._signals import check_is_not_held, release_leaked_locks, run_close
-from factd._streams import Stream, StreamSet, start_thread
+from factd._streams import LOGGER, Stream, StreamSet, start_thread
 from factd._writes import Writer, find_rejection
 from factd.errors import (
     FactdError,
@@ -81,9 +83,13 @@ class Publisher:
         self._sender = _Sender(cluster, writer)
         self._streams = StreamSet(cluster, "StreamWrites", self._sender, to_every_node=False)
         self._locks = cluster.client_locks
+        self._owner = ProcessOwner("the publisher")
+        # Unlike atexit, this also runs when a multiprocessing child ends, and never in a forked copy.
+        self._exit_handler = Finalize(None, self._flush_at_exit, exitpriority=0)
 
     def publish(self, key: str, value: bytes) -> None:
         """Queue a value. This never blocks."""
+        self._owner.check_is_current()
         check_key(key)
         check_value(value)
         try:
@@ -100,6 +106,7 @@ class Publisher:
 
         An unknown outcome takes precedence over other failures. Every flush that is running then raises too.
         """
+        self._owner.check_is_current()
         check_is_not_held(*self._locks)
         try:
             self._sender.flush()
@@ -109,7 +116,14 @@ class Publisher:
 
     def close(self) -> None:
         """Refuse further values, flush, and stop. In a signal handler, that may finish after the call has returned."""
-        run_close(self._flush_and_stop, self._locks)
+        if self._owner.is_current():
+            run_close(self._flush_and_stop, self._locks)
+
+    def _flush_at_exit(self) -> None:
+        try:
+            self.flush()
+        except FactdError as error:
+            LOGGER.error("the process exits, and published values may be lost: %s", error)
 
     def _flush_and_stop(self) -> None:
         error = PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
@@ -122,6 +136,7 @@ class Publisher:
             # After an interrupted flush, closing the client has to report the discarded values.
             if not self._sender.has_unreported_failure():
                 self._sender.unregister_lock()
+                self._exit_handler.cancel()
                 self._on_closed(self)
 
 

@@ -11,6 +11,7 @@ from functools import partial
 from factd._cluster import Cluster
 from factd._dispatcher import Dispatcher, Task
 from factd._event import SignalSafeEvent
+from factd._fork import add_to_worker_count, check_can_connect
 from factd._hung_runs import HungRun, HungRuns
 from factd._limits import check_value, clamp_timeout, convert_to_milliseconds
 from factd._service import Service, Termination
@@ -89,7 +90,9 @@ class Worker(Service):
         self._shutdown_timeout_s = clamp_timeout(shutdown_timeout_s)
         self._failure_log = RateLimitedLog(interval_s=10)
         self._termination = Termination(f"worker {hello.worker_name!r}")
+        check_can_connect()
         self._cluster = Cluster(options)
+        add_to_worker_count(1)
         self._dispatcher = Dispatcher(hello, slots, self._termination)
         self._streams = StreamSet(self._cluster, "Work", self._dispatcher, to_every_node=True)
         self._max_hung_count = slots + _MAX_EXTRA_HUNG_COUNT
@@ -101,6 +104,8 @@ class Worker(Service):
 
     def close(self) -> None:
         """Return the leases that have not started, and wait up to shutdown_timeout_s for the others."""
+        if not self._termination.owner.is_current():
+            return
         run_outside_main_thread(self._dispatcher.start_draining, TICK_S)
         self._timer_ended.wait(self._shutdown_timeout_s)
         self._termination.stop_service()
@@ -123,6 +128,7 @@ class Worker(Service):
             self._termination.stop_service()
             self._streams.close()
             self._cluster.close()
+            add_to_worker_count(-1)
         finally:
             self._timer_ended.set()
 
