@@ -26,6 +26,7 @@ from factd.v1.notices_pb2 import ConsumeRequest, ConsumeResponse, Notice, Notice
 from harness import wait_until
 
 EPOCH_HEADER = "factd-recovery-epoch"
+POSITION_HEADER = "factd-position"
 
 
 @dataclass(eq=False)
@@ -96,6 +97,11 @@ class FakeNode:
     def __init__(self, node_id: int) -> None:
         self.topology = Topology(node_id=node_id, cluster_uid=1, revision=100, root_leader=0, shards=[ShardInfo()])
         self.epoch = 0
+        # The positions in the headers of unary calls, and in the responses of streams.
+        self.position = "0.0.0"
+        self.stream_position = ""
+        # The headers of each Get that is no probe.
+        self.read_headers: list[dict[str, str]] = []
         self.value = b"value"
         # If set, the node refuses every read and write, as if it were cut off from its peers.
         self.is_partitioned = False
@@ -177,7 +183,7 @@ class FakeNode:
             }:
                 context.abort(grpc.StatusCode.UNAVAILABLE, "this node does not relay")
             metadata = [(EPOCH_HEADER, str(self.epoch))]
-            context.send_initial_metadata(metadata)
+            context.send_initial_metadata([*metadata, (POSITION_HEADER, self.position)])
             if self.has_trailers:
                 context.set_trailing_metadata(metadata)
             return bytes(handler(payload, context).SerializeToString())
@@ -190,6 +196,8 @@ class FakeNode:
 
     def _get(self, payload: bytes, context: Any) -> GetResponse:
         self._check_partition(context)
+        if b"factd.probe" not in payload:
+            self.read_headers.append(dict(context.invocation_metadata()))
         # The Java SDK probes with reads, which must stay small.
         record = EvidenceRecord(version=1, value=b"" if b"factd.probe" in payload else self.value)
         return GetResponse(records=[record], revision=self.topology.revision)
@@ -233,7 +241,8 @@ class FakeNode:
                 self._accept_write(request, responses)
 
         for response in self._run_stream(messages, accept_writes, responses, context):
-            yield WriteResponses(responses=[response] if response.sequence else []).SerializeToString()
+            message = WriteResponses(responses=[response], position=self.stream_position)
+            yield message.SerializeToString() if response.sequence else b""
 
     def _consume(self, messages: Iterator[ConsumeRequest], context: Any) -> Iterator[bytes]:
         stream = _ConsumerStream(self.epoch)
@@ -249,6 +258,8 @@ class FakeNode:
             self.outbox.acknowledged_versions.extend(item.version for item in request.acknowledgements)
 
         for response in self._run_stream(messages, accept_request, stream.responses, context):
+            if response.batches:
+                response.position = self.stream_position
             yield response.SerializeToString()
             for batch in response.batches:
                 self.outbox.sent_version = max(self.outbox.sent_version, batch.last_version)

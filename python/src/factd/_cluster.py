@@ -46,7 +46,7 @@ class Cluster:
         # Collecting the channels of a parent process would call gRPC.
         self._inherited_connections: list[Connection] = []
         self._create_process_state()
-        self.identity = ClusterIdentity(self._lock)
+        self.identity = ClusterIdentity(self._lock, self.options.min_epoch)
 
     def _create_process_state(self) -> None:
         self.topology = Topology()
@@ -218,7 +218,7 @@ class Cluster:
                         successor.release_reference()
 
     def _create_headers(self, connection: Connection, node_id: int | None) -> list[tuple[str, str]]:
-        headers = []
+        headers = self.identity.create_history_headers()
         if self.options.token is not None:
             headers.append(("authorization", f"Bearer {self.options.token.strip()}"))
         if self.identity.cluster_uid:
@@ -297,10 +297,7 @@ class Attempt(Generic[Response]):
             # gRPC can report OK for a call whose channel was closed before it had read the response.
             raise create_unavailable(f"{address}: the call ended without a response")
         response = self._response_type.FromString(payload)
-        if isinstance(response, Topology):
-            # A node checks the uid of all other calls itself.
-            identity.check_cluster_uid(address, response.cluster_uid, response.restore_revision)
-        identity.check_response(address, self._future)
+        identity.check_response(address, self._future, response if isinstance(response, Topology) else None)
         self.connection.has_response = True
         if isinstance(response, Topology):
             self._cluster.record_topology(response)

@@ -11,6 +11,7 @@ from factd._event import SignalSafeEvent
 from factd._fork import record_connection
 from factd._limits import MAX_MESSAGE_BYTES
 from factd.errors import FactdError, convert_rpc_error, create_unavailable
+from factd.v1.cluster_pb2 import Topology
 
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
@@ -26,6 +27,7 @@ _CHANNEL_OPTIONS = [
 ]
 _MIN_CONNECTION_AGE_S = 1
 _EPOCH_HEADER = "factd-recovery-epoch"
+_POSITION_HEADER = "factd-position"
 
 
 class Connection:
@@ -72,18 +74,36 @@ class Connection:
 
 
 class ClusterIdentity:
-    """Binds a client to the first cluster that answers, and to the newest recovery epoch that it has seen."""
+    """Binds a client to the first cluster that answers, and to the newest epoch and position that it has seen."""
 
-    def __init__(self, lock: threading.RLock) -> None:
+    def __init__(self, lock: threading.RLock, min_epoch: int) -> None:
         self.cluster_uid = 0
         self.restore_revision = 0
-        self._recovery_epoch = 0
+        self._recovery_epoch = min_epoch
+        self._position = "0.0.0"
+        self._epoch_and_revision = (0, 0)
         self._lock = lock
 
     def copy_with_lock(self, lock: threading.RLock) -> "ClusterIdentity":
         identity = copy(self)
         identity._lock = lock
         return identity
+
+    def create_history_headers(self) -> list[tuple[str, str]]:
+        """Return the headers by which a node that lacks what this client has seen refuses a call."""
+        with self._lock:
+            headers = [(_POSITION_HEADER, self._position)]
+            if self._recovery_epoch > self._epoch_and_revision[0]:
+                headers.append(("factd-min-epoch", f"{self._recovery_epoch:d}"))
+            return headers
+
+    def advance_position(self, position: str | None) -> None:
+        """A node reports its position only if its history continues from that of the call."""
+        if position and position != self._position:
+            epoch, revision, _ = map(int, position.split("."))
+            with self._lock:
+                if (epoch, revision) > self._epoch_and_revision:
+                    self._position, self._epoch_and_revision = position, (epoch, revision)
 
     def check_cluster_uid(self, address: str, cluster_uid: int, restore_revision: int) -> None:
         with self._lock:
@@ -95,13 +115,21 @@ class ClusterIdentity:
                 f"{address}: the node has cluster uid {cluster_uid}, and the client was connected to another cluster"
             )
 
-    def check_response(self, address: str, call: grpc.Call) -> None:
-        """Raise RetryableError if the response that `call` has just received is from an older epoch."""
-        epoch = _read_epoch(call.initial_metadata()) or 0
+    def check_response(self, address: str, call: grpc.Call, topology: Topology | None = None) -> None:
+        """Raise RetryableError if the response that `call` has just received is from an older epoch.
+
+        Pass the response if it is a `topology`. A node checks the cluster uid of all other calls itself.
+        """
+        headers = dict(call.initial_metadata() or ())
+        epoch = int(headers.get(_EPOCH_HEADER, 0))
+        # A node below the minimum epoch must not bind the client to its cluster.
+        if topology is not None and (self.cluster_uid or epoch >= self._recovery_epoch):
+            self.check_cluster_uid(address, topology.cluster_uid, topology.restore_revision)
         with self._lock:
             self._recovery_epoch = max(self._recovery_epoch, epoch)
         if error := self._find_epoch_error(address, epoch):
             raise error
+        self.advance_position(headers.get(_POSITION_HEADER))
 
     def convert_error(self, address: str, rpc_error: grpc.RpcError, *, is_unary: bool) -> FactdError:
         error = convert_rpc_error(address, rpc_error)
@@ -121,8 +149,8 @@ class ClusterIdentity:
         if epoch >= self._recovery_epoch:
             return None
         return create_unavailable(
-            f"{address}: the node has recovery epoch {epoch}, and the client has seen {self._recovery_epoch}:"
-            " the node is catching up, or a recovery or restore has dropped it"
+            f"{address}: the node has recovery epoch {epoch}, and the client has seen {self._recovery_epoch}"
+            " or has it as its minimum: the node is catching up, or a recovery or restore has dropped it"
         )
 
 

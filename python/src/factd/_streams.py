@@ -20,6 +20,7 @@ from factd._event import SignalSafeEvent
 from factd._receipts import Receipts
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable
+from factd.v1.common_pb2 import StreamPosition
 from factd.v1.evidence_pb2 import WriteRequests
 from factd.v1.notices_pb2 import ConsumeRequest
 from factd.v1.work_pb2 import WorkRequest
@@ -129,6 +130,7 @@ class Stream:
         try:
             while self._wait_for_room() and (payload := next(self._call, None)) is not None:
                 self._identity.check_response(self.address, self._call)
+                self._identity.advance_position(StreamPosition.FromString(payload).position)
                 self.response_count += 1
                 if not payload:
                     self.receipts.record_probe_response()

@@ -59,7 +59,9 @@ public final class JavaDriver {
 
   private JavaDriver(Duration timeout) throws IOException {
     ClientOptions plaintextOptions =
-        ClientOptions.of(System.getenv("FACTD_ENDPOINTS")).withTimeout(timeout);
+        ClientOptions.of(System.getenv("FACTD_ENDPOINTS"))
+            .withTimeout(timeout)
+            .withMinEpoch(Long.parseLong(System.getenv().getOrDefault("FACTD_MIN_EPOCH", "0")));
     String caFile = System.getenv("FACTD_CA_FILE");
     options =
         caFile == null
