@@ -202,6 +202,21 @@ final class RejoinDriver implements Rejoin.Host {
   }
 
   @Override
+  public boolean isIncarnationStoredBy(int nodeId) {
+    return context.transport().getIncarnations().isStoredBy(nodeId);
+  }
+
+  @Override
+  public long getFenceCount() {
+    return context.transport().getIncarnations().getFenceCount();
+  }
+
+  @Override
+  public void finalizeIncarnation() {
+    context.transport().getIncarnations().finalizeGeneration();
+  }
+
+  @Override
   public int getRoundTripTicks(Set<Integer> nodeIds) {
     return channel.getRoundTripMillis(nodeIds)
         / context.tickInterval().getMillis(definition.groupId());

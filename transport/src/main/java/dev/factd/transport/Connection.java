@@ -1,5 +1,7 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.IncarnationTable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -11,6 +13,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private final TransportConfig config;
   private final ClusterUid clusterUid;
-  private final long processId;
+  private final IncarnationTable incarnations;
   private final FrameReceiver receiver;
   private @Nullable Hello peerHello;
   private boolean isHelloSent;
@@ -32,7 +35,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   Connection(TransportContext transport) {
     this.config = transport.config();
     this.clusterUid = transport.clusterUid();
-    this.processId = transport.processId();
+    this.incarnations = transport.incarnations();
     this.receiver = transport.receiver();
   }
 
@@ -68,7 +71,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
             config.clusterId(),
             clusterUid.getValue(),
             config.nodeId(),
-            processId,
+            incarnations.getAnnouncement(),
             lane,
             config.advertisedAddress());
     channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
@@ -83,11 +86,26 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     if (peerHello == null) {
       Hello hello = Hello.decode(frame.payload());
       verifyHello(context.channel(), hello);
+      incarnations.mergeAnnouncement(hello.senderId(), hello.announcement());
       onHello(context.channel(), hello);
       peerHello = hello;
-    } else if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
-      clusterUid.verifyPeer(peerHello);
+      return;
+    }
+    clusterUid.verifyPeer(peerHello);
+    if (frame.channel() == Frame.HELLO_CHANNEL) {
+      peerHello = peerHello.withAnnouncement(Announcement.decode(ByteBuffer.wrap(frame.payload())));
+      incarnations.mergeAnnouncement(peerHello.senderId(), peerHello.announcement());
+    }
+    verifyIsNotReplaced(peerHello);
+    if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
       receiver.receiveFrame(peerHello, frame);
+    }
+  }
+
+  final void verifyIsNotReplaced(Hello hello) throws ProtocolException {
+    if (!incarnations.isAdmitted(hello.senderId(), hello.getIncarnation())) {
+      throw new ProtocolException(
+          "another process has replaced one end of the connection to node " + hello.senderId());
     }
   }
 

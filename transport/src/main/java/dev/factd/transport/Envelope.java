@@ -1,41 +1,36 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Announcement;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** The header of a frame that travels through a relay. The frame's payload follows it. */
+/** A frame that travels through a relay, with what a handshake would say about its origin. */
 record Envelope(
-    int originId, long originClusterUid, long originProcessId, int targetId, int channel) {
-  static final int BYTES = 25;
+    int originId, long originClusterUid, Announcement announcement, int targetId, Frame frame) {
+  private static final int FIXED_BYTES = 17;
+  static final int MAX_HEADER_BYTES = FIXED_BYTES + Announcement.MAX_BYTES;
 
   static Envelope decode(Frame wrapped) throws ProtocolException {
-    ByteBuffer input = ByteBuffer.wrap(wrapped.payload());
-    if (input.remaining() < BYTES) {
+    byte[] bytes = wrapped.payload();
+    if (bytes.length < FIXED_BYTES) {
       throw new ProtocolException(
-          "a relayed frame has " + input.remaining() + " bytes, expected at least " + BYTES);
+          "a relayed frame has " + bytes.length + " bytes, expected at least " + FIXED_BYTES);
     }
-    return new Envelope(
-        input.getInt(),
-        input.getLong(),
-        input.getLong(),
-        input.getInt(),
-        Byte.toUnsignedInt(input.get()));
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    int originId = input.getInt();
+    long originClusterUid = input.getLong();
+    int targetId = input.getInt();
+    int channel = Byte.toUnsignedInt(input.get());
+    Announcement announcement = Announcement.decode(input);
+    Frame frame = new Frame(channel, Arrays.copyOfRange(bytes, input.position(), bytes.length));
+    return new Envelope(originId, originClusterUid, announcement, targetId, frame);
   }
 
-  Frame wrapPayload(byte[] payload) {
-    ByteBuffer output = ByteBuffer.allocate(BYTES + payload.length);
-    output
-        .putInt(originId)
-        .putLong(originClusterUid)
-        .putLong(originProcessId)
-        .putInt(targetId)
-        .put((byte) channel);
-    return new Frame(Frame.RELAY_CHANNEL, output.put(payload).array());
-  }
-
-  Frame unwrapFrame(Frame wrapped) {
-    return new Frame(
-        channel, Arrays.copyOfRange(wrapped.payload(), BYTES, wrapped.payload().length));
+  Frame encode() {
+    byte[] table = announcement.encode();
+    ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + table.length + frame.payload().length);
+    output.putInt(originId).putLong(originClusterUid).putInt(targetId).put((byte) frame.channel());
+    return new Frame(Frame.RELAY_CHANNEL, output.put(table).put(frame.payload()).array());
   }
 }

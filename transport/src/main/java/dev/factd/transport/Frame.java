@@ -8,7 +8,10 @@ import io.netty.buffer.ByteBufAllocator;
 record Frame(int channel, byte[] payload) {
   static final int HEADER_BYTES = 5;
   static final int CHANNEL_COUNT = 256;
+
+  /** Carries a {@link Hello}, and then each newer announcement of its sender. */
   static final int HELLO_CHANNEL = 0;
+
   static final int HEARTBEAT_CHANNEL = 1;
   static final int RELAY_CHANNEL = 2;
   static final int PROBE_CHANNEL = 3;

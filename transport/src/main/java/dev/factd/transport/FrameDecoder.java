@@ -42,7 +42,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (filledByteCount == frame.payload().length) {
       output.add(frame);
       frame = null;
-      maxPayloadBytes = PeerTransport.MAX_PAYLOAD_BYTES + Envelope.BYTES;
+      maxPayloadBytes = PeerTransport.MAX_PAYLOAD_BYTES + Envelope.MAX_HEADER_BYTES;
     }
   }
 }

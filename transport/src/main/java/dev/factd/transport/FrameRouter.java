@@ -1,5 +1,6 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,7 +23,7 @@ final class FrameRouter implements RouteTable.Links {
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final int nodeId;
-  private final long processId;
+  private final IncarnationTable incarnations;
   private final ClusterUid clusterUid;
   private final PeerTable peers;
   private final RouteTable routes = new RouteTable(this);
@@ -39,7 +40,7 @@ final class FrameRouter implements RouteTable.Links {
   FrameRouter(TransportContext transport, PeerTable peers) {
     this.nodeId = transport.config().nodeId();
     this.clusterUid = transport.clusterUid();
-    this.processId = transport.processId();
+    this.incarnations = transport.incarnations();
     this.peers = peers;
   }
 
@@ -122,8 +123,9 @@ final class FrameRouter implements RouteTable.Links {
         lane,
         nextHopId == targetId
             ? frame
-            : new Envelope(nodeId, clusterUid.getValue(), processId, targetId, frame.channel())
-                .wrapPayload(frame.payload()));
+            : new Envelope(
+                    nodeId, clusterUid.getValue(), incarnations.getAnnouncement(), targetId, frame)
+                .encode());
   }
 
   private void sendOnLink(int peerId, Lane lane, Frame frame) {
@@ -154,7 +156,7 @@ final class FrameRouter implements RouteTable.Links {
       }
     } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())
         && peers.admitRelayedProcess(envelope, hello.lane())) {
-      deliverFrame(envelope.originId(), senderId, envelope.unwrapFrame(frame));
+      deliverFrame(envelope.originId(), senderId, envelope.frame());
     }
   }
 

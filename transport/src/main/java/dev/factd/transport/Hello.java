@@ -1,26 +1,37 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.Incarnation;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 
-/** The first frame in each direction of a connection. {@code processId} is random for each run. */
+/** The first frame in each direction of a connection. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
 record Hello(
     String clusterId,
     long clusterUid,
     int senderId,
-    long processId,
+    Announcement announcement,
     Lane lane,
     String advertisedAddress) {
   /** Covers the framing and the messages of all channels. */
-  static final int WIRE_FORMAT_VERSION = 3;
+  static final int WIRE_FORMAT_VERSION = 4;
 
-  static final int MAX_BYTES = 1024;
+  static final int MAX_BYTES = 1024 + Announcement.MAX_BYTES;
   private static final int MAGIC = 0x66616374;
+
+  Incarnation getIncarnation() {
+    return announcement.sender();
+  }
+
+  Hello withAnnouncement(Announcement newer) {
+    return new Hello(clusterId, clusterUid, senderId, newer, lane, advertisedAddress);
+  }
 
   byte[] encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -30,9 +41,9 @@ record Hello(
     output.writeUTF(clusterId);
     output.writeLong(clusterUid);
     output.writeInt(senderId);
-    output.writeLong(processId);
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
+    output.write(announcement.encode());
     return bytes.toByteArray();
   }
 
@@ -49,7 +60,6 @@ record Hello(
     String clusterId = input.readUTF();
     long clusterUid = input.readLong();
     int senderId = input.readInt();
-    long processId = input.readLong();
     int laneIndex = input.readUnsignedByte();
     if (senderId < 0 || laneIndex >= Lane.values().length) {
       throw new ProtocolException("invalid node id " + senderId + " or lane " + laneIndex);
@@ -60,7 +70,8 @@ record Hello(
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
+    Announcement announcement = Announcement.decode(ByteBuffer.wrap(input.readAllBytes()));
     return new Hello(
-        clusterId, clusterUid, senderId, processId, Lane.values()[laneIndex], advertisedAddress);
+        clusterId, clusterUid, senderId, announcement, Lane.values()[laneIndex], advertisedAddress);
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.ProtocolException;
 
 /** An accepted connection. It belongs to one peer and lane, and runs on its own loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures.
@@ -20,6 +21,13 @@ final class InboundConnection extends Connection {
 
   @Override
   void onHello(Channel channel, Hello hello) throws IOException {
+    try {
+      verifyIsNotReplaced(hello);
+    } catch (ProtocolException e) {
+      // The answer makes a replaced process exit, and a new one raise its generation.
+      sendHello(channel, hello.lane());
+      throw e;
+    }
     peers.verifyProcess(hello);
     peers.addInboundConnection(hello.senderId(), hello.advertisedAddress());
     channel.closeFuture().addListener(_ -> peers.removeInboundConnection(hello.senderId()));
@@ -34,7 +42,7 @@ final class InboundConnection extends Connection {
     sendHello(channel, hello.lane());
     Peer peer = peers.getPeer(hello.senderId());
     if (peer != null && hello.senderId() < transport.config().nodeId()) {
-      peer.getLink(hello.lane()).shareConnection(channel, hello.processId());
+      peer.getLink(hello.lane()).shareConnection(channel, hello.getIncarnation().processId());
     }
   }
 

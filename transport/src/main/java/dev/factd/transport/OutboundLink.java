@@ -73,6 +73,11 @@ final class OutboundLink {
     inboundChannel.closeFuture().addListener(_ -> sharedSession.compareAndSet(shared, null));
   }
 
+  boolean isConnectedToProcess(long processId) {
+    Session own = session;
+    return own != null && own.processId == processId;
+  }
+
   boolean isConnectedToOtherProcess(long processId) {
     Session own = session;
     return own != null && own.processId != processId;
@@ -88,7 +93,9 @@ final class OutboundLink {
     }
     return new Session(
         new SendQueue(
-            connectedChannel, lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get),
+            connectedChannel,
+            transport.incarnations(),
+            lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get),
         processId);
   }
 
@@ -178,8 +185,6 @@ final class OutboundLink {
   }
 
   private final class OutboundConnection extends Connection {
-    private final long attemptNanos = System.nanoTime();
-
     OutboundConnection() {
       super(transport);
     }
@@ -195,8 +200,9 @@ final class OutboundLink {
         throw new ProtocolException(
             "the peer has node id " + hello.senderId() + ", expected " + peer.getNodeId());
       }
-      peer.getProcesses().recordHello(hello, attemptNanos, System.nanoTime());
-      session = createSession(connectedChannel, hello.processId());
+      verifyIsNotReplaced(hello);
+      transport.incarnations().recordProcess(hello.senderId(), hello.getIncarnation());
+      session = createSession(connectedChannel, hello.getIncarnation().processId());
       peer.onLaneConnected();
     }
 

@@ -15,7 +15,6 @@ final class Peer {
   private final int nodeId;
   private final InetSocketAddress address;
   private final List<OutboundLink> links;
-  private final ProcessHistory processes = new ProcessHistory();
   private final BulkFailures bulkFailures = new BulkFailures();
   private volatile boolean isConnected;
   private int connectedLaneCount;
@@ -35,10 +34,6 @@ final class Peer {
 
   InetSocketAddress getAddress() {
     return address;
-  }
-
-  ProcessHistory getProcesses() {
-    return processes;
   }
 
   BulkFailures getBulkFailures() {

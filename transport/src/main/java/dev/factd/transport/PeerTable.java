@@ -1,5 +1,7 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Incarnation;
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.HashMap;
@@ -38,17 +40,18 @@ final class PeerTable {
     return peer != null && peer.isConnected();
   }
 
-  /**
-   * Throws if another process than the sender of {@code hello} has its node's address, or took it
-   * since.
-   */
+  /** Throws if the sender of {@code hello} is not recorded, and another process has its address. */
   void verifyProcess(Hello hello) throws ProtocolException {
+    Incarnation sender = hello.getIncarnation();
     Peer peer = peers.get(hello.senderId());
-    if (peer == null) {
+    if (peer == null || transport.incarnations().isRecorded(hello.senderId(), sender)) {
       return;
     }
-    peer.getProcesses().verifyIsNotReplaced(hello);
-    if (peer.getLink(hello.lane()).isConnectedToOtherProcess(hello.processId())) {
+    OutboundLink link = peer.getLink(hello.lane());
+    if (link.isConnectedToProcess(sender.processId())) {
+      // It has raised its generation since the handshake.
+      transport.incarnations().recordProcess(hello.senderId(), sender);
+    } else if (link.isConnectedToOtherProcess(sender.processId())) {
       throw new ProtocolException(
           "another process runs as node "
               + hello.senderId()
@@ -60,15 +63,16 @@ final class PeerTable {
     }
   }
 
-  /**
-   * Applies the rules of {@link #verifyProcess} to the origin of a relayed frame. The relay may not
-   * know which process is the newest, and this node may hear a new one only through the relay.
-   */
+  /** Applies the rules of a handshake to the origin of a relayed frame. */
   boolean admitRelayedProcess(Envelope envelope, Lane lane) {
+    IncarnationTable incarnations = transport.incarnations();
+    incarnations.mergeAnnouncement(envelope.originId(), envelope.announcement());
+    Incarnation origin = envelope.announcement().sender();
     Peer peer = peers.get(envelope.originId());
     return peer != null
-        && !peer.getLink(lane).isConnectedToOtherProcess(envelope.originProcessId())
-        && peer.getProcesses().admitProcess(envelope.originProcessId(), System.nanoTime());
+        && incarnations.isAdmitted(envelope.originId(), origin)
+        && (incarnations.isRecorded(envelope.originId(), origin)
+            || !peer.getLink(lane).isConnectedToOtherProcess(origin.processId()));
   }
 
   boolean isConfigured(int nodeId) {

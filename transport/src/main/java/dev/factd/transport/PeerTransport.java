@@ -1,5 +1,8 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.Incarnation;
+import dev.factd.transport.incarnation.IncarnationTable;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,9 +19,11 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +49,49 @@ public final class PeerTransport implements Closeable {
   private final FrameRouter router;
   private volatile @Nullable Channel listeningChannel;
 
+  /** Creates a transport that stores nothing, and is only disconnected once it is replaced. */
+  public PeerTransport(TransportConfig config, EventLoop barrierLoop) {
+    this(config, barrierLoop, IncarnationStore.NONE, () -> {});
+  }
+
   /**
    * @param barrierLoop an NIO loop, which the caller shuts down after {@link #close}
+   * @param replacementHandler see {@link IncarnationTable.Host#onReplaced}
    */
-  public PeerTransport(TransportConfig config, EventLoop barrierLoop) {
+  public PeerTransport(
+      TransportConfig config,
+      EventLoop barrierLoop,
+      IncarnationStore store,
+      Runnable replacementHandler) {
+    IncarnationTable incarnations =
+        new IncarnationTable(
+            config.nodeId(),
+            new Incarnation(System.currentTimeMillis(), new SecureRandom().nextLong()),
+            store.getLoadedIncarnations(),
+            new IncarnationTable.Host() {
+              @Override
+              public void storeState(Announcement state, Runnable onStored) {
+                Thread.ofPlatform()
+                    .daemon()
+                    .name("incarnation-store")
+                    .start(
+                        () -> {
+                          store.writeState(state);
+                          waitForDeliveries();
+                          onStored.run();
+                        });
+              }
+
+              @Override
+              public void onReplaced() {
+                replacementHandler.run();
+              }
+            });
     int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     context =
         new TransportContext(
             config,
-            ProcessHistory.createProcessId(),
+            incarnations,
             new ClusterUid(),
             this::receiveFrame,
             barrierLoop,
@@ -107,6 +146,10 @@ public final class PeerTransport implements Closeable {
   /** Set what is known before {@link #start}. */
   public ClusterUid getClusterUid() {
     return context.clusterUid();
+  }
+
+  public IncarnationTable getIncarnations() {
+    return context.incarnations();
   }
 
   /** Returns the number of nodes that have an address, with this one. */
@@ -220,6 +263,16 @@ public final class PeerTransport implements Closeable {
     peers.close();
     context.openChannels().close().awaitUninterruptibly();
     context.ioLoops().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** A frame that a loop admitted before a fence must reach its handler before the fence counts. */
+  private void waitForDeliveries() {
+    try {
+      context.barrierLoop().submit(() -> {}).awaitUninterruptibly();
+      context.ioLoops().forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    } catch (RejectedExecutionException _) {
+      // The transport is closed, and delivers nothing.
+    }
   }
 
   private void receiveFrame(Hello hello, Frame frame) throws ProtocolException {

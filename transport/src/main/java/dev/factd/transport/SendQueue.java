@@ -1,5 +1,7 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.IncarnationTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unsent frames of one connection. Any thread adds frames, and the connection's loop writes all
@@ -34,10 +37,13 @@ final class SendQueue {
   private final Runnable flushTask = this::flushFrames;
   private final List<Frame> batch = new ArrayList<>();
   private final LongSupplier flushIntervalNanos;
+  private final IncarnationTable incarnations;
+  private @Nullable Announcement sentAnnouncement;
   private long flushedNanos = System.nanoTime();
 
   /** {@code flushIntervalNanos} supplies the least time between two writes. */
-  SendQueue(Channel channel, LongSupplier flushIntervalNanos) {
+  SendQueue(Channel channel, IncarnationTable incarnations, LongSupplier flushIntervalNanos) {
+    this.incarnations = incarnations;
     this.flushIntervalNanos = flushIntervalNanos;
     this.channel = channel;
   }
@@ -91,7 +97,18 @@ final class SendQueue {
     }
   }
 
+  /** Tells the peer of every fence that this node knew when it queued the frames of the batch. */
+  @SuppressWarnings("ReferenceEquality") // Each change of the table creates a new announcement.
+  private void writeAnnouncementIfChanged() {
+    Announcement announcement = incarnations.getAnnouncement();
+    if (announcement != sentAnnouncement) {
+      sentAnnouncement = announcement;
+      channel.write(new Frame(Frame.HELLO_CHANNEL, announcement.encode()).encode(channel.alloc()));
+    }
+  }
+
   private void writeBatch(int byteCount) {
+    writeAnnouncementIfChanged();
     ByteBuf buffer = channel.alloc().ioBuffer(byteCount);
     for (Frame frame : batch) {
       frame.writeTo(buffer);

@@ -1,5 +1,6 @@
 package dev.factd.transport;
 
+import dev.factd.transport.incarnation.IncarnationTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -9,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What all connections of one transport share. Every component is thread-safe. */
 record TransportContext(
     TransportConfig config,
-    long processId,
+    IncarnationTable incarnations,
     ClusterUid clusterUid,
     FrameReceiver receiver,
     EventLoop barrierLoop,

@@ -3,6 +3,8 @@ package dev.factd.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -10,6 +12,8 @@ import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -20,7 +24,13 @@ import net.jqwik.api.constraints.StringLength;
 
 @PropertyDefaults(tries = 500)
 final class DecoderPropertiesTest {
-  private static final Hello HELLO = new Hello("factd", 0, 3, 0, Lane.CONTROL, "node-3:7100");
+  private static final Announcement ANNOUNCEMENT =
+      new Announcement(
+          new Incarnation(5, -1),
+          Map.of(1, new Incarnation(2, 3), 4, new Incarnation(6, 7)),
+          Set.of(4));
+  private static final Hello HELLO =
+      new Hello("factd", 0, 3, ANNOUNCEMENT, Lane.CONTROL, "node-3:7100");
 
   @Property(seed = "1")
   void framesSurviveAnyFragmentation(
@@ -60,15 +70,15 @@ final class DecoderPropertiesTest {
       @ForAll @IntRange int nodeId,
       @ForAll Lane lane)
       throws IOException {
-    Hello hello = new Hello(clusterId, 0, nodeId, 0, lane, "[::1]:65535");
+    Hello hello = new Hello(clusterId, 0, nodeId, ANNOUNCEMENT, lane, "[::1]:65535");
     assertThat(Hello.decode(hello.encode())).isEqualTo(hello);
   }
 
   @Property(seed = "4", tries = 5_000)
   void aDamagedHelloIsValidOrAnIoException(
-      @ForAll @IntRange(max = 32) int index,
+      @ForAll @IntRange(max = 101) int index,
       @ForAll byte value,
-      @ForAll @IntRange(max = 60) int length)
+      @ForAll @IntRange(max = 130) int length)
       throws IOException {
     byte[] payload = HELLO.encode();
     payload[index] = value;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -188,7 +190,9 @@ final class PeerTransportTest {
     TestNode node = new TestNode(0);
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       ByteBuffer frames = ByteBuffer.allocate(256);
-      byte[] hello = new Hello("other", 0, 1, 0, Lane.BULK, formatAddress(reservePort())).encode();
+      byte[] hello =
+          new Hello("other", 0, 1, createAnnouncement(0), Lane.BULK, formatAddress(reservePort()))
+              .encode();
       frames.putInt(hello.length).put((byte) Frame.HELLO_CHANNEL).put(hello);
       frames.putInt(0).put((byte) CHANNEL);
       socket.getOutputStream().write(frames.array(), 0, frames.position());
@@ -202,8 +206,8 @@ final class PeerTransportTest {
   void founderAdmitsAnExistingClusterOnlyThroughAnotherFounder() throws Exception {
     ClusterUid uid = new ClusterUid();
     uid.setFounderIds(Set.of(0, 1));
-    Hello founder = new Hello("test", 7, 1, 0, Lane.BULK, "node:1");
-    Hello joinedNode = new Hello("test", 7, 3, 0, Lane.BULK, "node:1");
+    Hello founder = new Hello("test", 7, 1, createAnnouncement(0), Lane.BULK, "node:1");
+    Hello joinedNode = new Hello("test", 7, 3, createAnnouncement(0), Lane.BULK, "node:1");
 
     uid.verifyPeer(founder);
     assertThatThrownBy(() -> uid.verifyPeer(joinedNode)).hasMessageContaining("--address");
@@ -223,7 +227,9 @@ final class PeerTransportTest {
       for (int index = 0; index < Lane.values().length; index++) {
         Socket socket = listener.accept();
         sockets.add(socket);
-        byte[] hello = new Hello("test", 0, 1, 0, readHello(socket).lane(), address).encode();
+        byte[] hello =
+            new Hello("test", 0, 1, createAnnouncement(0), readHello(socket).lane(), address)
+                .encode();
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeInt(hello.length);
         output.writeByte(Frame.HELLO_CHANNEL);
@@ -394,11 +400,13 @@ final class PeerTransportTest {
     String address = formatAddress(reservePort());
     node.transport.getClusterUid().learnValue(7);
     node.transport.setPeerAddresses(Map.of(1, address, 2, address));
-    Frame relayed = new Envelope(1, originClusterUid, 5, 0, CHANNEL).wrapPayload(new byte[0]);
+    Frame relayed =
+        new Envelope(1, originClusterUid, createAnnouncement(5), 0, new Frame(CHANNEL, new byte[0]))
+            .encode();
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       writeFrames(
           socket,
-          new Hello("test", 0, relayId, 0, Lane.BULK, address),
+          new Hello("test", 0, relayId, createAnnouncement(0), Lane.BULK, address),
           relayed,
           new Frame(CHANNEL, new byte[0]));
 
@@ -412,7 +420,16 @@ final class PeerTransportTest {
     TestNode original = new TestNode(0);
     node.connectTo(original);
 
-    assertIsRefused(node, new Hello("test", 0, 0, 0, Lane.BULK, formatAddress(original.port)));
+    assertIsRefused(
+        node,
+        new Hello(
+            "test",
+            0,
+            0,
+            createAnnouncement(Long.MAX_VALUE),
+            Lane.BULK,
+            formatAddress(original.port)),
+        false);
     node.transport.send(0, Lane.BULK, CHANNEL, new byte[0]);
     assertThat(original.messages.take().senderId()).isEqualTo(1);
   }
@@ -421,7 +438,7 @@ final class PeerTransportTest {
   void refusesAProcessThatReturnsAfterAnotherHadItsAddress() throws Exception {
     TestNode node = new TestNode(1);
     int port = reservePort();
-    Hello hello = new Hello("test", 0, 0, 7, Lane.BULK, formatAddress(port));
+    Hello hello = new Hello("test", 0, 0, createAnnouncement(7), Lane.BULK, formatAddress(port));
     try (ServerSocket suspended = new ServerSocket()) {
       suspended.setReuseAddress(true);
       suspended.bind(new InetSocketAddress(LOOPBACK, port));
@@ -441,10 +458,10 @@ final class PeerTransportTest {
     successor.close();
     node.waitForEvent("refused 0");
 
-    assertIsRefused(node, hello);
+    assertIsRefused(node, hello, true);
     String relayAddress = formatAddress(reservePort());
     node.transport.setPeerAddresses(Map.of(0, formatAddress(port), 2, relayAddress));
-    assertThat(relayFrames(node, relayAddress, hello.processId())).isEmpty();
+    assertThat(relayFrames(node, relayAddress, hello.getIncarnation().processId())).isEmpty();
   }
 
   @Test
@@ -456,7 +473,42 @@ final class PeerTransportTest {
     assertThat(relayFrames(node, address, 7)).containsExactly(7L);
     assertThat(relayFrames(node, address, 8, 7, 8)).containsExactly(8L, 8L);
 
-    assertIsRefused(node, new Hello("test", 0, 0, 7, Lane.BULK, address));
+    assertIsRefused(node, new Hello("test", 0, 0, createAnnouncement(7), Lane.BULK, address), true);
+  }
+
+  @Test
+  void messageOnAnOpenConnectionCarriesTheFencesOfItsSender() throws Exception {
+    TestNode sender = new TestNode(2);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[0]);
+    receiver.messages.take();
+
+    sender.transport.getIncarnations().recordProcess(0, new Incarnation(8, 8));
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[0]);
+    receiver.messages.take();
+
+    String address = formatAddress(reservePort());
+    assertIsRefused(
+        receiver, new Hello("test", 0, 0, createAnnouncement(7), Lane.BULK, address), true);
+  }
+
+  @Test
+  void processWithAnEarlierClockThanItsPredecessorIsStored() throws Exception {
+    TestNode peer = new TestNode(1);
+    Incarnation predecessor = new Incarnation(Long.MAX_VALUE / 2, 7);
+    peer.transport.getIncarnations().recordProcess(0, predecessor);
+    TestNode successor = new TestNode(0);
+
+    successor.transport.setPeerAddresses(Map.of(1, formatAddress(peer.port)));
+
+    await()
+        .until(
+            () -> {
+              peer.transport.send(0, Lane.CONTROL, CHANNEL, new byte[0]);
+              return successor.transport.getIncarnations().isStoredBy(1);
+            });
+    assertThat(peer.transport.getIncarnations().isAdmitted(0, predecessor)).isFalse();
   }
 
   @Test
@@ -474,11 +526,14 @@ final class PeerTransportTest {
     List<Frame> frames = new ArrayList<>();
     for (long processId : processIds) {
       byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(processId).array();
-      frames.add(new Envelope(0, 0, processId, 1, CHANNEL).wrapPayload(payload));
+      // The relay has reached the process at its address, and has told it so.
+      Incarnation origin = new Incarnation(processId, processId);
+      Announcement announcement = new Announcement(origin, Map.of(0, origin), Set.of());
+      frames.add(new Envelope(0, 0, announcement, 1, new Frame(CHANNEL, payload)).encode());
     }
     frames.add(new Frame(CHANNEL, new byte[0]));
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
-      Hello hello = new Hello("test", 0, 2, 0, Lane.BULK, relayAddress);
+      Hello hello = new Hello("test", 0, 2, createAnnouncement(0), Lane.BULK, relayAddress);
       writeFrames(socket, hello, frames.toArray(Frame[]::new));
       List<Long> arrivedIds = new ArrayList<>();
       for (Message message = node.messages.take();
@@ -490,12 +545,21 @@ final class PeerTransportTest {
     }
   }
 
-  private static void assertIsRefused(TestNode node, Hello hello) throws IOException {
+  private static void assertIsRefused(TestNode node, Hello hello, boolean isReplaced)
+      throws IOException {
     try (Socket socket = new Socket(LOOPBACK, node.port)) {
       writeFrames(socket, hello, new Frame(CHANNEL, new byte[0]));
+      if (isReplaced) {
+        assertThat(readHello(socket).announcement().incarnations().get(hello.senderId()))
+            .isGreaterThan(hello.getIncarnation());
+      }
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     assertThat(node.messages).isEmpty();
+  }
+
+  private static Announcement createAnnouncement(long generation) {
+    return new Announcement(new Incarnation(generation, generation), Map.of(), Set.of());
   }
 
   @Test

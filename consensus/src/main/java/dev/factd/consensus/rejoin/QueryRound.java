@@ -12,11 +12,18 @@ import java.util.function.Predicate;
 final class QueryRound {
   private final int nodeId;
   private final PositionQuery query;
+  private final long fenceCount;
   private final Map<Integer, PositionReply> replies = new HashMap<>();
 
-  QueryRound(int nodeId, PositionQuery query) {
+  QueryRound(int nodeId, PositionQuery query, long fenceCount) {
+    this.fenceCount = fenceCount;
     this.nodeId = nodeId;
     this.query = query;
+  }
+
+  /** Returns {@link Rejoin.Host#getFenceCount} at the start of the round. */
+  long getFenceCount() {
+    return fenceCount;
   }
 
   PositionQuery getQuery() {

@@ -60,6 +60,9 @@ public final class Rejoin {
    */
   static final int FOUNDING_TIMEOUT_TICKS = 120;
 
+  /** Only makes a node send a message, which tells whether it has stored this incarnation. */
+  private static final PositionQuery PROBE = new PositionQuery(Long.MIN_VALUE, Set.of());
+
   /** The replica and its network. No method calls back into {@link Rejoin}. */
   public interface Host {
     ReplicaState readState();
@@ -72,6 +75,19 @@ public final class Rejoin {
 
     /** Sends a query, which may be lost, delayed or duplicated. */
     void sendQuery(int nodeId, PositionQuery query);
+
+    /** Returns whether {@code nodeId} has durably fenced all earlier processes of this node. */
+    default boolean isIncarnationStoredBy(int nodeId) {
+      return true;
+    }
+
+    /** Returns a number that grows whenever this node learns that a process has been replaced. */
+    default long getFenceCount() {
+      return 0;
+    }
+
+    /** This process is about to count, so it must never again outrank one that replaces it. */
+    default void finalizeIncarnation() {}
 
     /** Returns the longest round trip to one of {@code nodeIds}, or 0 if none is known. */
     default int getRoundTripTicks(Set<Integer> nodeIds) {
@@ -147,7 +163,8 @@ public final class Rejoin {
     // If the change has committed, the old voters that know of it may delete their replicas.
     contacts.addAll(knownMembers.targetVoters());
     contacts.addAll(listParticipants());
-    round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, Set.of()));
+    round =
+        new QueryRound(nodeId, new PositionQuery(nextQueryId++, Set.of()), host.getFenceCount());
   }
 
   /** Takes the disk as current, because this process has written it. */
@@ -402,7 +419,9 @@ public final class Rejoin {
 
   private void startRound(@Nullable QueryRound completedRound, Set<Integer> nodesToFence) {
     previousRound = completedRound;
-    round = new QueryRound(nodeId, new PositionQuery(nextQueryId++, nodesToFence));
+    round =
+        new QueryRound(
+            nodeId, new PositionQuery(nextQueryId++, nodesToFence), host.getFenceCount());
     roundTickCount = 0;
   }
 
@@ -412,7 +431,9 @@ public final class Rejoin {
       // After the timeout, a newer reply may show that the silent voters have been removed.
       if (contact != nodeId
           && (!round.hasRestoredReply(contact) || roundTickCount > getRoundTimeoutTicks())) {
-        host.sendQuery(contact, round.getQuery());
+        // A trusted disk counts even without replies, and each one that it gets may save entries.
+        boolean mayCount = host.isIncarnationStoredBy(contact) || override.isDiskTrusted();
+        host.sendQuery(contact, mayCount ? round.getQuery() : PROBE);
       }
     }
   }
@@ -440,13 +461,14 @@ public final class Rejoin {
     } else if (lowerBound == null && requiredFences.addAll(round.listOutgoingVoters(newestState))) {
       startRound(null, requiredFences);
       sendQueries();
-    } else if (previousRound != null) {
+    } else if (previousRound != null && previousRound.getFenceCount() == host.getFenceCount()) {
       setLowerBound(newestState.membership(), previousRound, round);
       // Rounds go on until the log reaches the lower bound: its only holder may lose its disk.
       newestState = readKnownState();
       startRound(null, Set.of());
     } else {
       // Replies are not simultaneous. A second round sees what moved between their senders.
+      // Rounds during which a process was fenced are repeated, because it may have replied.
       startRound(round, nodesToFence);
       sendQueries();
       evaluateRound();
@@ -622,6 +644,7 @@ public final class Rejoin {
       }
     }
     if (lowerBound == null) {
+      host.finalizeIncarnation();
       lowerBound = new RecoveryLowerBound(term, position, membership);
       host.adoptTerm(term);
       isEmpty = false;

@@ -5,16 +5,13 @@ import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.raft.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +64,7 @@ public final class LayoutFile {
 
   /** Blocks until the layout is durable. */
   public void writeLayout(ClusterLayout layout) throws IOException {
-    byte[] contents = appendChecksum(layout.toByteArray());
+    byte[] contents = Checksums.appendChecksum(layout.toByteArray());
     for (Path file : files) {
       DurableFiles.replaceFile(file, contents);
     }
@@ -76,9 +73,8 @@ public final class LayoutFile {
   private static ClusterLayout readFirstIntactLayout(List<Path> files) throws IOException {
     List<Path> existingFiles = files.stream().filter(Files::exists).toList();
     for (Path file : existingFiles) {
-      byte[] contents = Files.readAllBytes(file);
-      byte[] payload = Arrays.copyOf(contents, Math.max(0, contents.length - Integer.BYTES));
-      if (Arrays.equals(contents, appendChecksum(payload))) {
+      byte[] payload = Checksums.extractPayload(Files.readAllBytes(file));
+      if (payload != null) {
         return new MessageDecoder<>(ClusterLayout.parser())
             .decodeStored(CodedInputStream.newInstance(payload));
       }
@@ -90,14 +86,5 @@ public final class LayoutFile {
           files.getFirst());
     }
     return ClusterLayout.getDefaultInstance();
-  }
-
-  private static byte[] appendChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return ByteBuffer.allocate(payload.length + Integer.BYTES)
-        .put(payload)
-        .putInt((int) checksum.getValue())
-        .array();
   }
 }
