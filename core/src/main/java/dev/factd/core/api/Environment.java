@@ -42,6 +42,15 @@ public interface Environment {
   /** Creates an empty log. A shard has two while it loads a snapshot. Any thread may call this. */
   NoticeLog createNoticeLog(int shard);
 
+  /**
+   * Returns a number that grows whenever this node learns that a process has been replaced. Replies
+   * form a majority only if it is the same before the first and after the last. Any thread may call
+   * this.
+   */
+  default long getFenceCount() {
+    return 0;
+  }
+
   /** Returns how long the oldest unfinished sync of a log has been running, or 0. */
   default long getSyncWaitNanos() {
     return 0;
