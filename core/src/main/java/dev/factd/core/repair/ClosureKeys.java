@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongConsumer;
 
 /** The keys of several closures and of their segments, up to a limit. */
 final class ClosureKeys {
@@ -14,6 +15,11 @@ final class ClosureKeys {
 
   private final LongSet hashes = new LongOpenHashSet();
   private final LongSet visitedSegmentIds = new LongOpenHashSet();
+  private final LongConsumer onNewKey;
+
+  ClosureKeys(LongConsumer onNewKey) {
+    this.onNewKey = onNewKey;
+  }
 
   LongSet getHashes() {
     return hashes;
@@ -25,8 +31,8 @@ final class ClosureKeys {
   }
 
   void addKey(long hash) {
-    if (!isFull()) {
-      hashes.add(hash);
+    if (!isFull() && hashes.add(hash)) {
+      onNewKey.accept(hash);
     }
   }
 

@@ -8,6 +8,14 @@ final class LeaseHistory {
 
   long firstMissNanos;
 
+  /** One of the misses has cost a run or a whole wait. */
+  boolean hasLostWork;
+
+  /** The changes of the closure since {@link #burstStartNanos}. */
+  int burstChangeCount;
+
+  long burstStartNanos;
+
   /** Holding the writes to the task's closure did not let it commit. */
   boolean hasFailedProtection;
 

@@ -97,7 +97,8 @@ public final class ShardRepairs {
     blockedBatches =
         new BlockedBatches(term, subscriber, resolver, index, runAdmission, taskLimiter);
     waits = new InputWaits(term, tasks, subscriber, blockedBatches, taskLimiter);
-    starvedTasks = new StarvedTasks(term, tasks, leases, resolver, callbacks::isStalled);
+    starvedTasks =
+        new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, callbacks::isStalled);
     cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
@@ -186,7 +187,8 @@ public final class ShardRepairs {
     public boolean recheckTask(long factHash, long changedHash) {
       Task task = tasks.get(factHash);
       if (task != null) {
-        starvedTasks.recordChange(task);
+        starvedTasks.recordChange(
+            task, !CauseTable.isKey(changedHash) || causes.getCause(changedHash).isChurning);
         tasks.dropStaleAttempt(task);
         tasks.recordChange(task, changedHash);
         waits.recordChange(task);

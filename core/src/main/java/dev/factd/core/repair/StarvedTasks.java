@@ -11,8 +11,6 @@ import dev.factd.core.wire.RepairReport;
 import dev.factd.protocol.LeaderStatus;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks whose work is superseded again and again, and protects them in turn: a protected
@@ -52,6 +52,10 @@ final class StarvedTasks {
   /** After a protection has failed, the task delays no write for this long. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  // A closure churns if it changes more often than this, beyond a burst of MAX_CHANGE_BURST.
+  private static final long MIN_CHANGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_CHANGE_BURST = 5;
+
   private static final int MAX_PROTECTED_COUNT = 256;
   // A task that gets priority must be able to finish in one window, so few get it at a time.
   private static final int LEASES_PER_NEW_PROTECTION = 4;
@@ -67,7 +71,8 @@ final class StarvedTasks {
     boolean hasPriority;
     boolean holdsWrites;
     boolean needsLongHold;
-    final ClosureKeys keys = new ClosureKeys();
+    // Null until the shard has the capacity to hold them.
+    @Nullable ClosureKeys keys;
     // Since the keys were last collected.
     boolean hasMissed;
 
@@ -80,6 +85,7 @@ final class StarvedTasks {
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final InputResolver resolver;
+  private final HeldKeys heldKeys;
   // No hold helps a stalled task.
   private final Predicate<Task> isStalled;
   // The next to be protected is first.
@@ -96,6 +102,7 @@ final class StarvedTasks {
       TaskTable tasks,
       LeaseTable leases,
       InputResolver resolver,
+      IntSupplier shardCount,
       Predicate<Task> isStalled) {
     this.term = term;
     this.tasks = tasks;
@@ -103,22 +110,46 @@ final class StarvedTasks {
     this.resolver = resolver;
     this.isStalled = isStalled;
     this.reportedNanos = term.loop().getNanoTime();
+    this.heldKeys = new HeldKeys(shardCount, reportedNanos);
   }
 
   /**
    * A key that the task depends on has changed. That is no miss while the task waits for its turn,
-   * up to a limit.
+   * up to a limit. Nor is an occasional change, until the task has lost work: behind a long
+   * backlog, every wide closure has a few.
    */
-  void recordChange(Task task) {
-    boolean hasTurn = !task.isQueued() || task.isExpedited || task.isAwaited;
-    if (task.isActive
-        && (hasTurn || term.loop().getNanoTime() - task.createdNanos >= MAX_QUEUED_NANOS)) {
-      recordMiss(task);
+  void recordChange(Task task, boolean isKeyChurning) {
+    long now = term.loop().getNanoTime();
+    boolean isScheduled = !task.isQueued() || task.isExpedited || task.isAwaited;
+    if (!task.isActive || (!isScheduled && now - task.createdNanos < MAX_QUEUED_NANOS)) {
+      return;
     }
+    LeaseHistory history = task.getOrCreateHistory();
+    history.hasLostWork |= task.state == Task.State.LEASED;
+    if (countChange(history, now) > MAX_CHANGE_BURST) {
+      countMiss(task, history.burstStartNanos);
+    } else if (isKeyChurning || history.hasLostWork) {
+      countMiss(task, now);
+    }
+  }
+
+  /** Returns the number of changes in the present burst. */
+  private static int countChange(LeaseHistory history, long now) {
+    if (history.burstChangeCount == 0
+        || now - history.burstStartNanos > history.burstChangeCount * MIN_CHANGE_INTERVAL_NANOS) {
+      history.burstChangeCount = 0;
+      history.burstStartNanos = now;
+    }
+    return ++history.burstChangeCount;
   }
 
   /** A change has superseded the task's run, or the inputs for which it waited. */
   void recordMiss(Task task) {
+    task.getOrCreateHistory().hasLostWork = true;
+    countMiss(task, term.loop().getNanoTime());
+  }
+
+  private void countMiss(Task task, long startNanos) {
     if (isStalled.test(task)) {
       clearMisses(task);
       return;
@@ -126,7 +157,7 @@ final class StarvedTasks {
     long now = term.loop().getNanoTime();
     LeaseHistory history = task.getOrCreateHistory();
     if (history.missCount++ == 0) {
-      history.firstMissNanos = now;
+      history.firstMissNanos = startNanos;
     }
     Protection protection = protections.get(task);
     if (protection != null) {
@@ -148,6 +179,7 @@ final class StarvedTasks {
   void clearMisses(Task task) {
     LeaseHistory history = task.getOrCreateHistory();
     history.missCount = 0;
+    history.hasLostWork = false;
     history.isTooSlow = false;
     unprotectedTasks.remove(task);
     tooSlowTasks.remove(task);
@@ -157,7 +189,10 @@ final class StarvedTasks {
   private void endProtection(Task task) {
     Protection protection = protections.remove(task);
     if (protection != null) {
-      hasChanged |= protection.holdsWrites;
+      if (protection.keys != null) {
+        heldKeys.removeClosure(protection.keys);
+        hasChanged = true;
+      }
       // The task may be changing its state, which a change of its priority must not interrupt.
       if (protection.hasPriority) {
         formerlyProtected.add(task.hash);
@@ -175,13 +210,19 @@ final class StarvedTasks {
     prioritizeOverdueTasks(now);
     int keyCount = 0;
     for (Task task : List.copyOf(protections.keySet())) {
-      keyCount += updateProtection(task, now);
+      keyCount += updateProtection(task, keyCount < ClosureKeys.MAX_COUNT, now);
     }
     if (keyCount < ClosureKeys.MAX_COUNT && !unprotectedTasks.isEmpty()) {
       startProtections(now);
     }
     if (hasChanged) {
-      hold = createHold();
+      hold =
+          heldKeys
+              .createHold(now)
+              .setShard(term.shard())
+              .setNeedsLongHold(
+                  Iterables.any(protections.values(), protection -> protection.needsLongHold))
+              .build();
     }
     if (hasChanged || (keyCount > 0 && now - reportedNanos >= REPORT_INTERVAL_NANOS)) {
       hasChanged = false;
@@ -236,20 +277,27 @@ final class StarvedTasks {
   }
 
   /** Returns the number of keys that are held for the task. */
-  private int updateProtection(Task task, long now) {
+  private int updateProtection(Task task, boolean mayAddClosure, long now) {
     if (isStalled.test(task)) {
       clearMisses(task);
       return 0;
     }
     Protection protection = Objects.requireNonNull(protections.get(task));
+    if (protection.holdsWrites && protection.keys == null) {
+      protection.startNanos = now;
+      protection.keys = mayAddClosure && heldKeys.canAddClosure(now) ? heldKeys.addClosure() : null;
+    }
     if (protection.hasPriority && now - protection.startNanos >= MAX_PROTECTION_NANOS) {
       task.getOrCreateHistory().hasFailedProtection = protection.holdsWrites;
       task.getOrCreateHistory().protectionEndNanos = now;
       endProtection(task);
       return 0;
     }
-    if (protection.holdsWrites
-        && protection.hasPriority
+    ClosureKeys keys = protection.keys;
+    if (keys == null) {
+      return 0;
+    }
+    if (protection.hasPriority
         && !protection.needsLongHold
         && now - protection.startNanos >= LONG_REPAIR_NANOS) {
       protection.needsLongHold = true;
@@ -257,14 +305,14 @@ final class StarvedTasks {
     }
     if (protection.hasMissed) {
       protection.hasMissed = false;
-      int previousCount = protection.keys.getHashes().size();
-      collectKeys(task, protection.keys);
-      hasChanged |= protection.keys.getHashes().size() > previousCount;
+      int previousCount = keys.getHashes().size();
+      collectKeys(task, keys);
+      hasChanged |= keys.getHashes().size() > previousCount;
       if (task.state == Task.State.LEASED) {
         leases.preemptIfSuperseded(task);
       }
     }
-    return protection.keys.getHashes().size();
+    return keys.getHashes().size();
   }
 
   /** Adds the closure of the last commit, and that of each input which the next run may read. */
@@ -279,22 +327,6 @@ final class StarvedTasks {
       }
     }
     keys.forgetSegments();
-  }
-
-  private ClosureHold createHold() {
-    ClosureHold.Builder next = ClosureHold.newBuilder().setShard(term.shard());
-    next.setNeedsLongHold(
-        Iterables.any(protections.values(), protection -> protection.needsLongHold));
-    if (Iterables.any(protections.values(), protection -> protection.keys.isFull())) {
-      return next.setHoldsAllKeys(true).build();
-    }
-    LongSet hashes = new LongOpenHashSet();
-    protections.values().forEach(protection -> hashes.addAll(protection.keys.getHashes()));
-    if (hashes.size() > 2 * ClosureKeys.MAX_COUNT) {
-      return next.setHoldsAllKeys(true).build();
-    }
-    hashes.forEach((long hash) -> next.addKeyHashes(hash));
-    return next.build();
   }
 
   void fillStatus(LeaderStatus.Builder status) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys on which starved facts depend, as their shard leaders report them. Writes to all these
@@ -39,14 +40,15 @@ public final class ClosureHolds {
     return allKeysShardCount > 0 || shardCounts.containsKey(keyHash);
   }
 
-  /** Replaces the shard's earlier report. */
+  /** Replaces the shard's earlier report. The keys of {@code hold} must be in ascending order. */
   void recordReport(ClosureHold hold, long now) {
-    countKeys(hold, 1);
-    removeReport(hold.getShard());
-    if (hold.getKeyHashesCount() > 0 || hold.getHoldsAllKeys()) {
-      reportsByShard.put(hold.getShard(), new Report(hold, now));
-      longHoldShardCount += hold.getNeedsLongHold() ? 1 : 0;
-    }
+    Report previous =
+        hold.getKeyHashesCount() > 0 || hold.getHoldsAllKeys()
+            ? reportsByShard.put(hold.getShard(), new Report(hold, now))
+            : reportsByShard.remove(hold.getShard());
+    updateKeyCounts(previous == null ? ClosureHold.getDefaultInstance() : previous.hold(), hold);
+    countFlags(previous, -1);
+    countFlags(reportsByShard.get(hold.getShard()), 1);
   }
 
   /**
@@ -66,7 +68,7 @@ public final class ClosureHolds {
     hasDeadline &= hasHeldWrite;
     for (Report report : List.copyOf(reportsByShard.values())) {
       if (now - report.receivedNanos() > REPORT_TIMEOUT_NANOS) {
-        removeReport(report.hold().getShard());
+        recordReport(ClosureHold.newBuilder().setShard(report.hold().getShard()).build(), now);
       }
     }
     if (isEmpty()) {
@@ -74,21 +76,30 @@ public final class ClosureHolds {
     }
   }
 
-  private void removeReport(int shard) {
-    Report removed = reportsByShard.remove(shard);
-    if (removed != null) {
-      countKeys(removed.hold(), -1);
-      longHoldShardCount -= removed.hold().getNeedsLongHold() ? 1 : 0;
+  private void countFlags(@Nullable Report report, int delta) {
+    if (report != null) {
+      allKeysShardCount += report.hold().getHoldsAllKeys() ? delta : 0;
+      longHoldShardCount += report.hold().getNeedsLongHold() ? delta : 0;
     }
   }
 
-  private void countKeys(ClosureHold hold, int delta) {
-    allKeysShardCount += hold.getHoldsAllKeys() ? delta : 0;
-    for (int index = 0; index < hold.getKeyHashesCount(); index++) {
-      long keyHash = hold.getKeyHashes(index);
-      if (shardCounts.addTo(keyHash, delta) + delta == 0) {
+  /** Merges the sorted keys, so that a key which a report repeats costs no access to the map. */
+  private void updateKeyCounts(ClosureHold previous, ClosureHold next) {
+    int nextIndex = 0;
+    int nextCount = next.getKeyHashesCount();
+    for (int index = 0; index < previous.getKeyHashesCount(); index++) {
+      long keyHash = previous.getKeyHashes(index);
+      while (nextIndex < nextCount && next.getKeyHashes(nextIndex) < keyHash) {
+        shardCounts.addTo(next.getKeyHashes(nextIndex++), 1);
+      }
+      if (nextIndex < nextCount && next.getKeyHashes(nextIndex) == keyHash) {
+        nextIndex++;
+      } else if (shardCounts.addTo(keyHash, -1) == 1) {
         shardCounts.remove(keyHash);
       }
+    }
+    while (nextIndex < nextCount) {
+      shardCounts.addTo(next.getKeyHashes(nextIndex++), 1);
     }
   }
 }

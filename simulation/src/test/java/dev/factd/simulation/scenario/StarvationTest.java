@@ -71,6 +71,35 @@ class StarvationTest {
     }
   }
 
+  /** The storm takes 30 s, and one of each total's 20 costs changes every 4 s. */
+  @Test
+  void occasionalChangesBehindALongStormHoldFewWrites() {
+    try (TestCluster context = new TestCluster(1, 3)) {
+      List<String> totals = createKeys("total/", 200);
+      for (String total : totals) {
+        List<String> quotes = createKeys(total + "/quote/", 20);
+        for (String quote : quotes) {
+          defineFact(context, quote, 360, Key.ofEvidence("rate"), Key.ofEvidence(quote + "/cost"));
+        }
+        defineFact(context, total, 1, quotes.stream().map(Key::ofFact).toArray(Key[]::new));
+      }
+      startRepairs(context, totals);
+      context.putEvidence("rate", 1);
+      context.runFor(2_000);
+      context.putEvidence("rate", 2);
+
+      ChurnResult result =
+          runChurn(
+              context,
+              60,
+              totals,
+              index -> List.of("total/%s/quote/%s/cost".formatted(index % 200, index / 200)));
+
+      assertThat(result.longestGapMillis).isLessThan(55_000);
+      assertThat(result.holdMillis.getAverage()).isLessThan(100);
+    }
+  }
+
   @SeededTest
   void newFactBehindAWideInputCommits(long seed) {
     try (TestCluster context = new TestCluster(seed, 3)) {
