@@ -8,6 +8,7 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.LookupRequest;
+import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequestOrBuilder;
@@ -15,9 +16,11 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.RandomGraph;
+import dev.factd.simulation.oracle.RecordingNode;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Sends random waits and listings, and the lookups from which the oracle judges their answers. */
@@ -64,12 +67,21 @@ final class InspectionLoad {
         () ->
             transport.sendCall(
                 cluster.drawNodeId(),
-                api -> api.waitForRepairs(request, Cancellation.NONE),
+                api ->
+                    api.waitForRepairs(request, Cancellation.NONE)
+                        .exceptionallyCompose(InspectionLoad::endReplacedWait),
                 progress -> {
                   if (progress.getIsDone()) {
                     lookUpFacts(drawSample());
                   }
                 }));
+  }
+
+  /** The oracle checks that the version was replaced. */
+  private static CompletableFuture<RepairProgress> endReplacedWait(Throwable error) {
+    return RecordingNode.isReplacedDeployment(error)
+        ? CompletableFuture.completedFuture(RepairProgress.getDefaultInstance())
+        : CompletableFuture.failedFuture(error);
   }
 
   void sendListing() {

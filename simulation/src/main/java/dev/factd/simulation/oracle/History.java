@@ -88,7 +88,8 @@ public final class History {
   record Scan(Predicate<String> isOmitted, long startNanos, long endNanos) {}
 
   /** A wait that returned {@code is_done}. */
-  record FinishedWait(WaitForRepairsRequest request, RepairProgress progress, long endNanos) {}
+  record FinishedWait(
+      WaitForRepairsRequest request, RepairProgress progress, long startNanos, long endNanos) {}
 
   /** Consecutive pages, from the first one on. {@code request} has no cursor. */
   record Listing(
@@ -132,6 +133,7 @@ public final class History {
   final List<Lookup> lookups = new ArrayList<>();
   final List<Scan> scans = new ArrayList<>();
   final List<FinishedWait> finishedWaits = new ArrayList<>();
+  final List<WaitForRepairsRequest> replacedWaits = new ArrayList<>();
   final List<Listing> listings = new ArrayList<>();
   // By the request for their next page, which may reach any node.
   final Map<ListFactsRequest, Listing> unfinishedListings = new HashMap<>();

@@ -95,6 +95,7 @@ public final class HistoryChecker {
     checkEach(history.explanations.stream(), this::checkExplanation);
     InspectionChecker inspections =
         new InspectionChecker(history, catalog, log, lookups, this::findComputedCommit);
+    history.replacedWaits.forEach(inspections::checkReplacedWait);
     long waitCount =
         checkEach(
             history.finishedWaits.stream().filter(wait -> wait.endNanos() < cutoff.timeNanos()),

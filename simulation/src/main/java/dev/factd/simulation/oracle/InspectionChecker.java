@@ -9,9 +9,11 @@ import static dev.factd.simulation.runtime.Invariant.WAIT_COVERS_DEPENDENTS;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.Revisions;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.Key;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,44 @@ final class InspectionChecker {
     this.commitFinder = commitFinder;
   }
 
+  /** A wait may fail only if a function that it covers may have a later version. */
+  void checkReplacedWait(WaitForRepairsRequest request) {
+    Stream<Key> keys =
+        request.getKeysCount() > 0
+            ? request.getKeysList().stream().map(Key::of)
+            : history.writes.values().stream()
+                .filter(write -> mayShareEntry(write, request.getRevision()))
+                .flatMap(write -> write.request.getChangesList().stream())
+                .map(Key::ofChange)
+                .filter(Objects::nonNull);
+    List<Key> functions = keys.filter(key -> key.kind() == KeyKind.KEY_KIND_FUNCTION).toList();
+    WAIT_COVERS_DEPENDENTS.check(
+        log.findWrites(functions, request.getRevision(), History.NEVER).findAny().isPresent(),
+        () -> request + " failed, although no later write set a version of " + functions);
+  }
+
+  /** An overwritten write reports the index before its entry. */
+  private static boolean mayShareEntry(History.Write write, long revision) {
+    return write.response == null
+        || write.response.getRevision() == revision
+        || write.response.getRevision() == revision + 1;
+  }
+
+  /** Fails if another version of {@code function} was acknowledged before the wait began. */
+  private void checkNotReplaced(FinishedWait wait, String function, long revision) {
+    int version = log.getFunctionVersion(function, revision);
+    log.findWrites(List.of(Key.ofFunction(function)), revision, History.NEVER)
+        .forEach(
+            write ->
+                WAIT_COVERS_DEPENDENTS.check(
+                    write.response == null
+                        || write.endNanos >= wait.startNanos()
+                        || log.getFunctionVersion(
+                                function, Revisions.getEntryRevision(write.response))
+                            == version,
+                    () -> wait + " succeeded after " + write.request));
+  }
+
   /** Each dependent whose last commit still predates the write must be counted as FAILED. */
   void checkWait(FinishedWait wait) {
     List<Key> keys = new ArrayList<>();
@@ -72,6 +113,11 @@ final class InspectionChecker {
     if (wait.request().getKeysCount() > 0) {
       keys.clear();
       wait.request().getKeysList().forEach(key -> keys.add(Key.of(key)));
+    }
+    for (Key key : keys) {
+      if (key.kind() == KeyKind.KEY_KIND_FUNCTION) {
+        checkNotReplaced(wait, key.name(), revision);
+      }
     }
     List<Lookup> unrepaired = new ArrayList<>();
     for (String factKey : catalog.getFactKeys()) {

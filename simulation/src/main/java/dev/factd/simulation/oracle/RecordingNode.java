@@ -365,15 +365,27 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Cancellation cancellation) {
+    long startNanos = scheduler.getTimeNanos();
     return observeCall(
         request,
-        node.waitForRepairs(request, cancellation),
+        node.waitForRepairs(request, cancellation)
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null && isReplacedDeployment(error)) {
+                    history.replacedWaits.add(request);
+                  }
+                }),
         progress -> {
           if (progress.getIsDone()) {
             history.finishedWaits.add(
-                new History.FinishedWait(request, progress, scheduler.getTimeNanos()));
+                new History.FinishedWait(request, progress, startNanos, scheduler.getTimeNanos()));
           }
         });
+  }
+
+  /** Whether a wait has failed because another function version replaced the awaited one. */
+  public static boolean isReplacedDeployment(Throwable error) {
+    return error.toString().contains("which replaced its deployment");
   }
 
   @Override
