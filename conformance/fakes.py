@@ -94,7 +94,7 @@ class FakeOutbox:
 class FakeNode:
     """A plaintext node of a cluster with one shard. By default it applies every change."""
 
-    def __init__(self, node_id: int) -> None:
+    def __init__(self, node_id: int, *server_options: tuple[str, int]) -> None:
         self.topology = Topology(node_id=node_id, cluster_uid=1, revision=100, root_leader=0, shards=[ShardInfo()])
         self.epoch = 0
         # The positions in the headers of unary calls, and in the responses of streams.
@@ -136,7 +136,7 @@ class FakeNode:
         self._server = grpc.server(
             ThreadPoolExecutor(64),
             [grpc.method_handlers_generic_handler("factd.v1.Factd", handlers)],
-            options=[("grpc.max_receive_message_length", -1), ("grpc.so_reuseport", 0)],
+            options=[("grpc.max_receive_message_length", -1), ("grpc.so_reuseport", 0), *server_options],
         )
         self.port: int = self._server.add_insecure_port("127.0.0.1:0")
         self.address = f"127.0.0.1:{self.port}"

@@ -126,8 +126,13 @@ class Operations:
     def deploy_version(self, function: str, version: int) -> None:
         self._client.set_function_version(function, version)
 
-    def start_worker(self, function: str, version: int, slots: int, timeout_s: int) -> None:
-        self._worker = Worker([Function(function, self._run_script, version, timeout_s)], self._options, slots=slots)
+    def start_worker(self, function: str, version: int, slots: int, timeout_s: int, shutdown_timeout_s: int) -> None:
+        self._worker = Worker(
+            [Function(function, self._run_script, version, timeout_s)],
+            self._options,
+            slots=slots,
+            shutdown_timeout_s=shutdown_timeout_s,
+        )
 
     def close_worker(self) -> None:
         self._worker.close()

@@ -28,8 +28,10 @@ from harness import (
 MAX_VALUE_BYTES = 1 << 20
 
 
-def start_worker(sdk: Driver, function: str, *, version: int = 1, slots: int = 4, timeout_s: int = 300) -> None:
-    sdk.call("start_worker", function, version, slots, timeout_s)
+def start_worker(
+    sdk: Driver, function: str, *, version: int = 1, slots: int = 4, timeout_s: int = 300, shutdown_timeout_s: int = 30
+) -> None:
+    sdk.call("start_worker", function, version, slots, timeout_s, shutdown_timeout_s)
 
 
 def look_up(sdk: Driver, key: str) -> str:
@@ -301,6 +303,19 @@ def test_closing_a_worker_commits_its_running_function(sdk: Driver, name: str) -
     wait_until(lambda: name in sdk.call("get_started_keys"))
     sdk.call("close_worker")
     assert sdk.call("lookup", [name], 0) == ["VALID x"]
+
+
+def test_shutdown_during_a_long_run_is_no_failed_attempt(sdk: Driver, cluster: Cluster, name: str) -> None:
+    start_worker(sdk, name, shutdown_timeout_s=1)
+    sdk.call("define", name, {name: "sleep:3600000"})
+    wait_until(lambda: name in sdk.call("get_started_keys"))
+    sdk.call("close_worker")
+
+    def explain_fact() -> dict[str, object]:
+        return dict(json.loads(run_factd("explain", name, "--json", environment=cluster.environment)))
+
+    wait_until(lambda: explain_fact()["repair_state"] != "LEASED")
+    assert explain_fact()["attempt_count"] == 0
 
 
 def test_notice_repeats_until_a_handler_returns(sdk: Driver, name: str) -> None:

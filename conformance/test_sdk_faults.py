@@ -313,6 +313,27 @@ def test_open_stream_of_an_older_recovery_epoch_is_replaced(node: FakeNode, conn
     assert sdk.call("get_notices") == ["key=1", "key=8"]
 
 
+def test_stream_outlasts_a_graceful_goaway(stack: ExitStack, connect: Connect) -> None:
+    node = stack.enter_context(closing(FakeNode(0, ("grpc.max_connection_age_ms", 1000))))
+    proxy = FaultProxy(node.port)
+    stack.callback(proxy.stop)
+    node.set_members(proxy.address)
+    connect(proxy.address).call("start_consumer", "name", False)
+    node.outbox.wait_for_stream()
+    connection_count = proxy.connection_count
+    wait_until(lambda: proxy.connection_count > connection_count)
+    node.outbox.send_notices(1)
+    node.outbox.wait_for_acknowledgement(1)
+    assert node.outbox.stream_count == 1
+
+
+def test_new_client_skips_endpoints_that_reject_its_token(stack: ExitStack, node: FakeNode, connect: Connect) -> None:
+    foreign_nodes = [stack.enter_context(closing(FakeNode(1))) for _ in range(5)]
+    for foreign_node in foreign_nodes:
+        foreign_node.rejects_token = True
+    assert connect(",".join(each.address for each in [*foreign_nodes, node])).call("get", "key") == "value"
+
+
 def test_consumer_finds_a_member_that_its_endpoint_does_not_know(
     stack: ExitStack, node: FakeNode, second_node: FakeNode, connect: Connect
 ) -> None:

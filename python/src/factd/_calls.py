@@ -10,7 +10,14 @@ from factd._cluster import Attempt, Cluster, Response
 from factd._limits import MAX_REQUEST_BYTES
 from factd._signals import check_is_not_cancelled, run_outside_main_thread
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
-from factd.errors import FactdError, RetryableError, create_invalid_argument, create_unavailable, create_unknown_outcome
+from factd.errors import (
+    FactdError,
+    PermanentError,
+    RetryableError,
+    create_invalid_argument,
+    create_unavailable,
+    create_unknown_outcome,
+)
 from factd.v1.cluster_pb2 import GetTopologyRequest, Topology
 from factd.v1.common_pb2 import ErrorCode
 
@@ -77,6 +84,7 @@ class Call(Generic[Response]):
 
     def _repeat_attempts(self, request: Message) -> Response:
         failure_count = 0
+        rejecting_addresses: set[str] = set()
         while True:
             check_is_not_cancelled()
             address = self._cluster.get_preferred_address()
@@ -84,6 +92,13 @@ class Call(Generic[Response]):
                 return self._send_attempt(address, request)
             except OutdatedRequestError:
                 self.may_be_applied |= self._is_change
+            except PermanentError as error:
+                # Until the client knows its cluster, a node of another one cannot say why it rejects the token.
+                is_denial = error.code == ErrorCode.ERROR_CODE_ACCESS_DENIED
+                if not is_denial or self._cluster.identity.cluster_uid or address in rejecting_addresses:
+                    raise
+                rejecting_addresses.add(address)
+                self._cluster.demote_address(address)
             except RetryableError as error:
                 if error.code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED:
                     raise

@@ -15,11 +15,13 @@ from google.protobuf.message import Message
 
 from factd._connection import ClusterIdentity, Connection
 from factd._event import SignalSafeEvent
+from factd._failback import Failback
 from factd._limits import clamp_timeout
 from factd.errors import FactdError, PermanentError, create_unavailable
 from factd.options import ClientOptions
 from factd.v1.cluster_pb2 import GetTopologyRequest, Topology
 from factd.v1.common_pb2 import ErrorCode
+from factd.v1.evidence_pb2 import GetRequest, GetResponse
 
 SERVICE_PATH = "/factd.v1.Factd/"
 PROBE_TIMEOUT_S = 1.5
@@ -30,6 +32,7 @@ _CONNECT_TIMEOUT_S = 20
 _SLOW_CONNECTION_GRACE_S = 3
 _CLOSE_TIMEOUT_S = 1
 _POLL_INTERVAL_S = 1
+_HEALTH_PROBE = GetRequest(keys=["factd.probe"])
 
 Response = TypeVar("Response", bound=Message)
 
@@ -62,6 +65,7 @@ class Cluster:
         # In order of preference.
         self._addresses = self.options.list_endpoints()
         random.shuffle(self._addresses)
+        self._failback = Failback(self._addresses[0])
 
     def close(self) -> None:
         with self._lock:
@@ -123,6 +127,25 @@ class Cluster:
                     self._ca_certificates = ca_certificates
                     for connection in list(self._connections_by_address.values()):
                         self.replace_connection(connection)
+
+    def try_failback(self) -> None:
+        """Probe the first choice while another address is preferred, and return to it once it is stable."""
+        address = self._failback.address
+        if self.get_preferred_address() == address:
+            return
+        is_healthy = False
+        slow_addresses = [node.client_address for node in self.topology.nodes if node.id in self.topology.slow_nodes]
+        # Unlike a topology, a read needs a barrier.
+        with (
+            suppress(FactdError),
+            closing(self.start_call(address, "Get", _HEALTH_PROBE, GetResponse, PROBE_TIMEOUT_S)) as probe,
+        ):
+            if probe.wait_for_end(PROBE_TIMEOUT_S):
+                probe.read_response()
+                is_healthy = address not in slow_addresses
+        if self._failback.record_probe(is_healthy=is_healthy):
+            with self._lock:
+                self._addresses = sorted(self._addresses, key=lambda other: other != address)
 
     def reconnect_load_balancer(self, address: str) -> None:
         """After a failure at an address that no member advertises, let a new connection reach another node."""
@@ -264,6 +287,7 @@ def _poll_topologies(cluster_reference: ref[Cluster], closed: SignalSafeEvent) -
         addresses = sorted(cluster.list_addresses())
         with suppress(FactdError):
             cluster.probe_node(addresses[index % len(addresses)])
+        cluster.try_failback()
         # A client that nobody has closed can still be collected.
         del cluster
 

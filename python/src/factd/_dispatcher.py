@@ -36,6 +36,7 @@ _MAX_STALL_S = 0.1
 # while the results without an outcome have this size. The number of leases bounds small results well enough.
 _MAX_UNANSWERED_BYTES = 16 << 20
 _MIN_COUNTED_BYTES = 1024
+_RELEASE_TIMEOUT_S = 1
 _LEASE_ENDED = ReadResponse()
 
 # The shard, the term and the counter.
@@ -93,6 +94,7 @@ class Dispatcher:
         self._lock = threading.Lock()
         self._has_queued_task = threading.Condition(self._lock)
         self._has_lease = threading.Condition(self._lock)
+        self._has_no_lease = threading.Condition(self._lock)
         self._has_result_room = threading.Condition(self._lock)
         self._unanswered_bytes = 0
         self._connections: dict[Stream, _Connection] = {}
@@ -232,6 +234,18 @@ class Dispatcher:
             self._has_queued_task.notify_all()
             self._has_lease.notify_all()
 
+    def release_running_tasks(self) -> None:
+        """Wait for the outcomes too: a node counts a crash against each lease that is open when its stream ends."""
+        with self._lock:
+            self._send_results()
+            for task in list(self._running_tasks):
+                if not task.has_ended:
+                    self._add_result(task, Result(kind=ResultKind.RESULT_KIND_RELEASE))
+            self._send_results()
+            self._has_no_lease.wait_for(
+                lambda: not any(connection.tasks for connection in self._connections.values()), _RELEASE_TIMEOUT_S
+            )
+
     def is_drained(self) -> bool:
         with self._lock:
             return self._is_draining and not self._has_unfinished_leases()
@@ -239,6 +253,8 @@ class Dispatcher:
     def _end_lease(self, task: Task) -> None:
         task.has_ended = True
         task.read_responses.put(_LEASE_ENDED)
+        if self._is_draining:
+            self._has_no_lease.notify()
         if task.counted_bytes:
             self._unanswered_bytes -= task.counted_bytes
             self._has_result_room.notify_all()

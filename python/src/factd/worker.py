@@ -126,6 +126,8 @@ class Worker(Service):
         try:
             self._stop_on_error(self._run_timers)
             self._termination.stop_service()
+            if not self._termination.error:
+                self._dispatcher.release_running_tasks()
             self._streams.close()
             self._cluster.close()
             add_to_worker_count(-1)

@@ -37,6 +37,8 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
+  private static final int RELEASE_TIMEOUT_TICK_COUNT = 40;
+
   // The least time between two flushes of results for which no lookup waits.
   private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -327,7 +329,21 @@ final class Dispatcher {
     if (leases.isStopped()) {
       return;
     }
+    if (failure == null) {
+      leases.releaseUnfinishedTasks();
+    }
     leases.stop();
+    closeStreams(failure, failure == null ? RELEASE_TIMEOUT_TICK_COUNT : 0);
+  }
+
+  /** A node counts a crash against each lease that the end of its stream finds unreleased. */
+  private void closeStreams(@Nullable RuntimeException failure, int remainingTickCount) {
+    if (remainingTickCount > 0
+        && streams.getStreams().stream().anyMatch(WorkStream::hasUnansweredRequests)) {
+      cluster.schedule(
+          () -> closeStreams(failure, remainingTickCount - 1), TICK_INTERVAL.toNanos());
+      return;
+    }
     streams.close(
         () -> {
           cluster.close();

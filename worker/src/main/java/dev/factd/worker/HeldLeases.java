@@ -106,6 +106,16 @@ final class HeldLeases {
     }
   }
 
+  /** Releases the leases without a result, also the running ones. Call {@link #stop} next. */
+  void releaseUnfinishedTasks() {
+    for (Task task : tasks.values()) {
+      if (task.sentNanos == 0 && !isVoid(task)) {
+        task.grantingStream.addRelease(task);
+      }
+    }
+    streams.getStreams().forEach(WorkStream::flush);
+  }
+
   /** Ends every lease without an outcome. */
   void stop() {
     isStopped = true;

@@ -6,6 +6,7 @@ import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
+import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -58,6 +59,20 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
             + result.getValue().size()
             + result.getFailureMessage().length()
             + Integer.BYTES * result.getUnreadIndexesCount());
+  }
+
+  /** Releases a lease whose {@link Task#result} a slot thread may still be writing. */
+  void addRelease(Task task) {
+    unsentRequest
+        .addResultsBuilder()
+        .setShard(task.id.shard())
+        .setTerm(task.id.term())
+        .addResults(task.createResult(ResultKind.RESULT_KIND_RELEASE));
+    addUnsentItem(RESULT_OVERHEAD_BYTES);
+  }
+
+  boolean hasUnansweredRequests() {
+    return unansweredCount > 0;
   }
 
   void addRead(ReadRequest read) {

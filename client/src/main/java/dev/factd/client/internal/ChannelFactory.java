@@ -60,6 +60,7 @@ public final class ChannelFactory {
     ProxySelector proxies = ProxySelector.getDefault();
     try {
       if (proxies == null
+          || hasUnderscore(address)
           || proxies.select(URI.create("https://" + address)).contains(Proxy.NO_PROXY)) {
         return List.of(InetAddress.getAllByName(HostAndPort.fromString(address).getHost()));
       }
@@ -69,12 +70,33 @@ public final class ChannelFactory {
     }
   }
 
+  /** Docker Compose gives such host names, which {@link URI}, and so gRPC's resolver, rejects. */
+  private static boolean hasUnderscore(String address) {
+    return address.contains("_");
+  }
+
+  /** Throws if the CA file or the host name is invalid. It resolves no name. */
+  void checkAddress(String address) {
+    if (hasUnderscore(address)) {
+      checkArgument(
+          caFile == null,
+          "the host name of '%s' has an underscore, which TLS does not allow; use another name or the IP address",
+          address);
+    } else {
+      createChannel(address).shutdownNow();
+    }
+  }
+
   public ManagedChannel createChannel(String address) {
     return createBuilder(address).build();
   }
 
   /** Reads the CA file again, so that each new channel trusts the current authorities. */
   public NettyChannelBuilder createBuilder(String address) {
+    if (hasUnderscore(address)) {
+      checkAddress(address);
+      return createBuilder(address, resolveHost(address).get(0));
+    }
     HostAndPort hostAndPort = HostAndPort.fromString(address);
     return configureBuilder(
         NettyChannelBuilder.forAddress(
@@ -84,7 +106,8 @@ public final class ChannelFactory {
   /** Connects to one of the host's addresses. The certificate must still name the host. */
   NettyChannelBuilder createBuilder(String address, InetAddress hostAddress) {
     InetSocketAddress target =
-        new InetSocketAddress(hostAddress, HostAndPort.fromString(address).getPort());
+        new InetSocketAddress(
+            hostAddress.getHostAddress(), HostAndPort.fromString(address).getPort());
     return configureBuilder(NettyChannelBuilder.forAddress(target, readCredentials()))
         .overrideAuthority(address);
   }

@@ -108,7 +108,7 @@ public final class Cluster {
           new ChannelFactory(
               settings.caFile(), settings.token(), loop, settings.receiveBufferBytes());
       // Rejects an invalid certificate or host name on the caller's thread.
-      settings.endpoints().forEach(address -> channelFactory.createChannel(address).shutdownNow());
+      settings.endpoints().forEach(channelFactory::checkAddress);
     } catch (RuntimeException e) {
       stopIoThread();
       throw e;

@@ -22,6 +22,7 @@ import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,9 @@ final class Endpoint {
 
   /** Null between two connection attempts. */
   private @Nullable ManagedChannel channel;
+
+  /** Earlier channels, which take no new call. */
+  private final List<ManagedChannel> drainingChannels = new ArrayList<>();
 
   /** Completes when the current attempt has a channel, or has failed. */
   private CompletableFuture<?> channelCreation = CompletableFuture.completedFuture(null);
@@ -319,6 +323,7 @@ final class Endpoint {
 
   void close() {
     isClosed = true;
+    drainingChannels.forEach(ManagedChannel::shutdownNow);
     disconnect(Status.UNAVAILABLE.withDescription("the connection was closed"));
   }
 
@@ -378,6 +383,10 @@ final class Endpoint {
           ConnectivityState.READY,
           () -> {
             if (polledChannel.equals(channel)) {
+              // After a GOAWAY, the open calls continue. Otherwise they end by themselves.
+              drainingChannels.removeIf(ManagedChannel::isTerminated);
+              drainingChannels.add(polledChannel.shutdown());
+              channel = null;
               disconnect(Status.UNAVAILABLE.withDescription("the connection was lost"));
             }
           });

@@ -19,6 +19,7 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Checks the token of every call but the health check, before any request is read. */
 final class AuthorizationInterceptor implements ServerInterceptor {
@@ -49,8 +50,10 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           mapMethod(ServerReflectionGrpc.getServerReflectionInfoMethod(), Role.READER));
 
   private final Authorizer authorizer;
+  private final LongSupplier clusterUid;
 
-  AuthorizationInterceptor(Authorizer authorizer) {
+  AuthorizationInterceptor(Authorizer authorizer, LongSupplier clusterUid) {
+    this.clusterUid = clusterUid;
     this.authorizer = authorizer;
   }
 
@@ -73,9 +76,20 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           ? checkEachRequest(call, grant, listener)
           : listener;
     } catch (AccessDeniedException e) {
-      call.close(toStatus(e), new Metadata());
+      // A denial is permanent, but a client of another cluster must try its other nodes.
+      call.close(
+          expectsAnotherCluster(headers)
+              ? Status.UNAVAILABLE.withDescription("the node belongs to another cluster")
+              : toStatus(e),
+          new Metadata());
       return new ServerCall.Listener<>() {};
     }
+  }
+
+  private boolean expectsAnotherCluster(Metadata headers) {
+    String expected = headers.get(Headers.CLUSTER_UID);
+    long actual = clusterUid.getAsLong();
+    return expected != null && actual != 0 && !expected.equals(Long.toString(actual));
   }
 
   private static <Q> ServerCall.Listener<Q> checkEachRequest(

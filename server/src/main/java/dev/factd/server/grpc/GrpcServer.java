@@ -98,7 +98,7 @@ public final class GrpcServer implements Closeable {
             .intercept(streamLimiter)
             .intercept(new RestoreInterceptor(node::getRestoreRevision))
             .intercept(new ClusterUidInterceptor(clusterUid))
-            .intercept(new AuthorizationInterceptor(authorizer))
+            .intercept(new AuthorizationInterceptor(authorizer, clusterUid))
             .build();
   }
 

@@ -18,6 +18,7 @@ import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
@@ -98,6 +99,8 @@ final class GrpcServerTest {
   private volatile Consumer<WorkRequest> workHandler = _ -> {};
   private volatile ByteString lookupValue = ByteString.EMPTY;
   private volatile Authorizer.Grant grant = () -> {};
+  private volatile boolean rejectsToken;
+  private volatile long clusterUid;
   private volatile long recoveryEpoch;
   private volatile long restoreRevision;
   private final Closer resources = Closer.create();
@@ -151,9 +154,14 @@ final class GrpcServerTest {
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             node,
-            () -> 0,
+            () -> clusterUid,
             () -> TermHistory.createWithoutTerms(recoveryEpoch, recoveryEpoch),
-            (_, _) -> () -> grant.checkNotRevoked(),
+            (_, _) -> {
+              if (rejectsToken) {
+                throw new AccessDeniedException(false, "unknown token");
+              }
+              return () -> grant.checkNotRevoked();
+            },
             new RelayInterceptor(
                 nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
             null);
@@ -603,6 +611,19 @@ final class GrpcServerTest {
     assertThatThrownBy(call::read).hasMessageContainingAll("UNAVAILABLE", "new recovery epoch");
     assertThat(trailers.get().getAll(Headers.RECOVERY_EPOCH)).containsExactly("8");
     assertThat(isSessionClosed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, UNAUTHENTICATED", "2, UNAVAILABLE"})
+  void unknownTokenIsPermanentOnlyInTheClientsCluster(String expectedUid, String expectedCode) {
+    clusterUid = 1;
+    rejectsToken = true;
+    Metadata headers = new Metadata();
+    headers.put(Headers.CLUSTER_UID, expectedUid);
+    var boundStub = stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+
+    assertThatThrownBy(() -> boundStub.getTopology(GetTopologyRequest.getDefaultInstance()))
+        .hasMessageStartingWith(expectedCode);
   }
 
   @Test

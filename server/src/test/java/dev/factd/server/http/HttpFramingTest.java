@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
+import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
@@ -40,7 +41,10 @@ final class HttpFramingTest {
     NodeApi node =
         Reflection.newProxy(
             NodeApi.class,
-            (_, _, arguments) -> {
+            (_, method, arguments) -> {
+              if (method.getName().equals("getEvidence")) {
+                return CompletableFuture.completedFuture(GetResponse.getDefaultInstance());
+              }
               writtenValues.add(
                   ((WriteRequest) arguments[0]).getChanges(0).getPut().getValue().toStringUtf8());
               return CompletableFuture.completedFuture(
@@ -178,6 +182,16 @@ final class HttpFramingTest {
             .isEqualTo("HTTP/1.1 100");
       }
     }
+  }
+
+  @Test
+  void positionOfAnotherHistoryIsRefused() throws IOException {
+    assertThat(sendRequest(PUT + "factd-position: 7.7.1|Content-Length: 4||lost"))
+        .contains("503", "lacks revision 7")
+        .doesNotContain("factd-position");
+    assertThat(writtenValues).doesNotContain("lost");
+    assertThat(sendRequest(PUT + "factd-position: 7.7.0|Content-Length: 3||new"))
+        .contains("200", "factd-position: 7.7.0\r\n");
   }
 
   @Test

@@ -173,6 +173,7 @@ public final class JavaDriver {
               Worker.builder(options)
                   .register(name, call.path(2).asInt(), toDuration(call.path(4)), this::runScript)
                   .slots(call.path(3).asInt())
+                  .shutdownTimeout(toDuration(call.path(5)))
                   .start();
       case "close_worker" -> worker.close();
       case "subscribe" ->
