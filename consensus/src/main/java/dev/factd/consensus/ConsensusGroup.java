@@ -21,9 +21,17 @@ public interface ConsensusGroup {
 
   /**
    * Returns a term at least as high as any in which this replica has voted or accepted entries, or
-   * {@link #RECOVERING}. A leader is confirmed when a majority returns at most its term.
+   * {@link #RECOVERING}. A leader is confirmed when its quorum returns at most its term.
    */
   long getVotingTerm();
+
+  /**
+   * Returns the voter sets of every configuration from the one last reported through {@link
+   * StateMachine#onMembersChange} to the end of the log. It includes a configuration before the
+   * replica acknowledges it. It is {@link Quorum#UNKNOWN} while the state machine lacks a snapshot
+   * that the replica has accepted, because a snapshot omits the configurations before it.
+   */
+  Quorum getQuorum();
 
   /** Returns the last index, of any entry or snapshot, that was handed to the state machine. */
   long getAppliedIndex();

@@ -138,6 +138,7 @@ final class Applier extends StateMachineAdapter {
     noticeRecipients.addAll(newMembers.voters());
     noticeRecipients.addAll(newMembers.learners());
     delivery.reportMembers(new CommittedMembers(newMembers, position));
+    delivery.execute(() -> node.getQuorumTracker().recordReportedMembers(position.index()));
   }
 
   @Override
@@ -169,6 +170,7 @@ final class Applier extends StateMachineAdapter {
     SnapshotMeta meta = reader.load();
     handledIndex = meta.getLastIncludedIndex();
     LogPosition position = new LogPosition(meta.getLastIncludedTerm(), handledIndex);
+    node.getQuorumTracker().recordLoadedSnapshot(handledIndex, Peers.toMembership(meta));
     reportMembers(Peers.toMembership(meta).getEffectiveMembers(), position);
     delivery.reportApplied(position);
     return true;

@@ -2,6 +2,7 @@ package dev.factd.raft;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.StateMachine;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.storage.GroupStorage;
@@ -181,6 +182,12 @@ final class RaftGroup implements ConsensusGroup {
   public long getVotingTerm() {
     Replica openReplica = replica;
     return openReplica == null || isStopped() ? RECOVERING : openReplica.getVotingTerm();
+  }
+
+  @Override
+  public Quorum getQuorum() {
+    Replica openReplica = replica;
+    return openReplica == null ? Quorum.UNKNOWN : openReplica.getQuorum();
   }
 
   @Override

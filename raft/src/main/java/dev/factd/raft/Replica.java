@@ -14,6 +14,7 @@ import dev.factd.consensus.BatchLimit;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.StateMachine;
 import dev.factd.raft.jraft.ByteLimitedRaftOptions;
 import dev.factd.raft.jraft.RaftNode;
@@ -233,6 +234,11 @@ final class Replica {
   }
 
   /** Any thread may call it. */
+  Quorum getQuorum() {
+    return node.getQuorumTracker().getQuorum();
+  }
+
+  /** Any thread may call it. */
   long getAppliedIndex() {
     return delivery.getReportedIndex();
   }
@@ -310,6 +316,7 @@ final class Replica {
     public LogStorage createLogStorage(String uri, RaftOptions options) {
       // The earliest call at which the FSMCaller exists. It has applied nothing yet.
       node.getFsmCaller().addLastAppliedLogIndexListener(applier::onAppliedThrough);
+      node.installQuorumTracker();
       return storage.log();
     }
 

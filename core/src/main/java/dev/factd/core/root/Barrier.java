@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.consensus.Quorum;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
@@ -8,7 +9,6 @@ import dev.factd.core.root.WaiterQueue.Waiter;
 import dev.factd.core.wire.Sync;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +34,7 @@ public final class Barrier {
   private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** A group leader's claim to lead in {@code term}. */
-  public record LeaderClaim(int groupId, long term, List<Integer> voters) {}
+  public record LeaderClaim(int groupId, long term, Quorum quorum) {}
 
   /** What the barrier needs from its node. */
   interface Host {
@@ -44,6 +44,8 @@ public final class Barrier {
     Sync answerLocalRequest(Sync request);
 
     boolean isCaughtUp();
+
+    Quorum getRootQuorum();
   }
 
   private final int nodeId;
@@ -161,6 +163,7 @@ public final class Barrier {
       timedRound = startedRound;
       timedStartNanos = startedNanos;
     }
+    replies.setLocalQuorum(host.getRootQuorum());
     Map<Integer, Sync.Builder> requests = createRequests();
     requests.values().forEach(sync -> sync.setIncarnation(incarnation).setRound(startedRound));
     Sync.Builder localRequest = Objects.requireNonNull(requests.remove(nodeId));
@@ -202,10 +205,11 @@ public final class Barrier {
     }
   }
 
-  /** Rounds that have not completed need a majority of the new voters. */
-  void restartForNewVoters() {
+  /** Makes all waiters wait for a round that starts after this call. */
+  void discardStartedRounds() {
     targets.clear();
-    majorityRound = completedRound;
+    majorityRound = startedRound;
+    leadershipChecks.discardRoundsThrough(startedRound);
     isRoundNeeded = true;
   }
 
@@ -216,7 +220,7 @@ public final class Barrier {
   }
 
   private void completeWaiters() {
-    Target target = replies.findTarget();
+    Target target = replies.getTarget();
     if (target.round() > majorityRound) {
       addTarget(target);
     }

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.memory.HeapBudgets;
@@ -70,7 +71,9 @@ final class EvidenceFeed {
   private volatile long receivedRevision;
   private long knownStableRevision;
 
-  private List<Integer> initialVoters = List.of();
+  // Empty, or the voters of a committed configuration as of receivedRevision or later. The
+  // source of an entry also supplies them.
+  private List<Integer> voters = List.of();
 
   EvidenceFeed(int nodeId, RootState state, EventLoop loop, HeapBudgets budgets, Applier applier) {
     this.nodeId = nodeId;
@@ -80,13 +83,15 @@ final class EvidenceFeed {
     this.applier = applier;
   }
 
-  /** Sets the voters to assume until the log has supplied a layout. */
-  void setInitialVoters(List<Integer> voters) {
-    initialVoters = voters;
+  /** Takes the committed voters as of {@code logIndex}, unless the feed has a later entry. */
+  void updateVoters(long logIndex, List<Integer> committedVoters) {
+    if (logIndex >= receivedRevision) {
+      voters = committedVoters;
+    }
   }
 
   List<Integer> getVoters() {
-    return state.layout.getGeneration() == 0 ? initialVoters : state.layout.getVotersList();
+    return voters;
   }
 
   long getReceivedRevision() {
@@ -97,7 +102,10 @@ final class EvidenceFeed {
     return unstable.stream().map(UnstableEntry::entry).toList();
   }
 
-  /** Adds a committed entry. Every earlier entry must have been received. */
+  /**
+   * Adds a committed entry. Every earlier entry must have been received. The voters are then
+   * unknown until {@link #updateVoters}.
+   */
   void receiveEntry(FeedEntry entry) {
     if (entry.getRevision() <= receivedRevision) {
       return;
@@ -109,6 +117,7 @@ final class EvidenceFeed {
             entry, keepsWrites ? decoded : decoded.toBuilder().clearWrites().build(), keepsWrites));
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
+    voters = List.of();
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {
@@ -129,6 +138,7 @@ final class EvidenceFeed {
     unstable.removeIf(received -> received.entry().getRevision() <= revision);
     if (revision > receivedRevision) {
       receivedRevision = revision;
+      voters = List.of();
       retained.clear();
       retainedBytes = 0;
     }
@@ -149,8 +159,11 @@ final class EvidenceFeed {
       peer.resendCount = 0;
     }
     learnStableRevision(sync.getStableRevision());
-    if (sync.getBaseRevision() <= receivedRevision) {
+    if (sync.getBaseRevision() <= receivedRevision
+        && sync.getEntriesCount() > 0
+        && sync.getEntriesList().getLast().getRevision() > receivedRevision) {
       sync.getEntriesList().forEach(this::receiveEntry);
+      voters = sync.getCommittedVotersList();
     }
   }
 
@@ -192,7 +205,7 @@ final class EvidenceFeed {
       return;
     }
     missing.removeIf(link -> link.entry().getRevision() <= peer.sentRevision);
-    sync.setBaseRevision(peer.sentRevision);
+    sync.setBaseRevision(peer.sentRevision).addAllCommittedVoters(voters);
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
       Link link = missing.remove();
       int entryBytes = link.entry().getPayload().size();
@@ -210,7 +223,7 @@ final class EvidenceFeed {
   void applyStableEntries() {
     while (!state.table.getRows().lacksValues
         && !unstable.isEmpty()
-        && isStable(unstable.getFirst())) {
+        && isStable(unstable.getFirst().entry().getRevision())) {
       UnstableEntry next = unstable.remove();
       applier.applyStableEntry(
           next.entry().getRevision(),
@@ -218,24 +231,9 @@ final class EvidenceFeed {
     }
   }
 
-  // A change of voters must be stable among the old and the new voters before any later entry is.
-  private boolean isStable(UnstableEntry candidate) {
-    long revision = candidate.entry().getRevision();
+  private boolean isStable(long revision) {
     return revision <= knownStableRevision
-        || (isReceivedByMajority(getVoters(), revision)
-            && (!state.isLayoutChange(candidate.decoded())
-                || isReceivedByMajority(
-                    candidate.decoded().getLayout().getVotersList(), revision)));
-  }
-
-  private boolean isReceivedByMajority(List<Integer> voters, long revision) {
-    int count = 0;
-    for (int voter : voters) {
-      if (hasReceived(voter, revision)) {
-        count++;
-      }
-    }
-    return 2 * count > voters.size();
+        || Quorum.hasMajority(voters, voter -> hasReceived(voter, revision));
   }
 
   /** A peer in a later epoch may lack the entry; see {@link #learnStableRevision}. */

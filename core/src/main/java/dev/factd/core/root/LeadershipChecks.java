@@ -30,6 +30,7 @@ final class LeadershipChecks {
   private final Int2ObjectLinkedOpenHashMap<Group> groups = new Int2ObjectLinkedOpenHashMap<>();
   private final int nodeId;
   private final String timeoutMessage;
+  private long discardedRound;
 
   LeadershipChecks(int nodeId, String timeoutMessage) {
     this.nodeId = nodeId;
@@ -53,12 +54,13 @@ final class LeadershipChecks {
   void addRequests(Map<Integer, Sync.Builder> requests, boolean asksAllVoters) {
     for (Group group : groups.values()) {
       if (!group.waiters.isEmpty()) {
-        List<Integer> voters = group.claim.voters();
-        Set<Integer> recipientIds =
-            new TreeSet<>(
-                asksAllVoters
-                    ? voters
-                    : group.confirmedRounds.selectMajority(voters, requests.keySet()));
+        Set<Integer> recipientIds = new TreeSet<>();
+        for (List<Integer> voters : group.claim.quorum().voterSets()) {
+          recipientIds.addAll(
+              asksAllVoters
+                  ? voters
+                  : group.confirmedRounds.selectMajority(voters, requests.keySet()));
+        }
         // This node's own reply also shows when the claimed term has ended.
         recipientIds.add(nodeId);
         for (int recipientId : recipientIds) {
@@ -101,11 +103,17 @@ final class LeadershipChecks {
     }
   }
 
+  void discardRoundsThrough(long round) {
+    discardedRound = round;
+  }
+
   void releaseWaiters(long completedRound) {
     for (Group group : groups.values()) {
       if (!group.waiters.isEmpty()) {
-        long confirmedRound = group.confirmedRounds.findMajorityValue(group.claim.voters());
-        group.waiters.releaseWaiters(Math.min(completedRound, confirmedRound));
+        long confirmedRound = group.confirmedRounds.findMajorityValue(group.claim.quorum());
+        if (confirmedRound > discardedRound) {
+          group.waiters.releaseWaiters(Math.min(completedRound, confirmedRound));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import dev.factd.consensus.Quorum;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -48,12 +49,15 @@ final class MajorityTracker {
     return values.get(nodeId);
   }
 
-  /** Returns the highest value that a majority of {@code voters} has reached. */
-  long findMajorityValue(List<Integer> voters) {
-    long[] sorted = new long[voters.size()];
-    Arrays.setAll(sorted, index -> getValue(voters.get(index)));
-    Arrays.sort(sorted);
-    // A node that has not been added to its cluster yet knows no voter.
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  /** Returns the highest value that {@code quorum} has reached. */
+  long findMajorityValue(Quorum quorum) {
+    long value = quorum.equals(Quorum.UNKNOWN) ? 0 : Long.MAX_VALUE;
+    for (List<Integer> voters : quorum.voterSets()) {
+      long[] sorted = new long[voters.size()];
+      Arrays.setAll(sorted, index -> getValue(voters.get(index)));
+      Arrays.sort(sorted);
+      value = Math.min(value, sorted[(sorted.length - 1) / 2]);
+    }
+    return value;
   }
 }

@@ -122,7 +122,7 @@ public final class RootReplica implements StateMachine {
     initialLayout = layout;
     survivorIds = survivors;
     members = Layouts.getRootMembers(layout);
-    feed.setInitialVoters(layout.getVotersList());
+    feed.updateVoters(0, members.voters());
     // A survivor that this layout lacks may have the most recent log.
     Set<Integer> learners = new HashSet<>(members.learners());
     survivors.stream().filter(id -> !members.voters().contains(id)).forEach(learners::add);
@@ -267,7 +267,6 @@ public final class RootReplica implements StateMachine {
         applied.changedHashes().toLongArray(),
         Changes.collectWrittenHashes(entry, applied.responses()));
     if (isLayoutChange) {
-      barrier.restartForNewVoters();
       listener.onLayoutChange(state.layout);
     }
     for (int index = 0; index < entry.getWritesCount(); index++) {
@@ -320,6 +319,7 @@ public final class RootReplica implements StateMachine {
               .setPayload(UnsafeByteOperations.unsafeWrap(payload))
               .build());
     }
+    feed.updateVoters(logIndex, members.voters());
     if (leader != null && leader.term == term) {
       leader.onEntryCommitted(payload.length);
     }
@@ -356,6 +356,8 @@ public final class RootReplica implements StateMachine {
   @Override
   public void onMembersChange(CommittedMembers committed) {
     members = committed.members();
+    feed.updateVoters(committed.position().index(), members.voters());
+    exchangeAdvance.queueRun();
   }
 
   /** A barrier waits until the local replica has applied the leader's commits. */
@@ -439,7 +441,7 @@ public final class RootReplica implements StateMachine {
 
   private void publishReplacedState() {
     feed.skipThrough(state.table.getRevision());
-    barrier.restartForNewVoters();
+    barrier.discardStartedRounds();
     pendingWrites.onEvidenceReset();
     listener.onLayoutChange(getLayout());
     listener.onEvidenceReset();

@@ -2,10 +2,12 @@ package dev.factd.core.root;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Sync;
+import dev.factd.core.wire.VoterSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,9 @@ final class SyncExchange implements Barrier.Host {
             .setIncarnation(request.getIncarnation())
             .setRound(request.getRound())
             .setIsCaughtUp(root.isCaughtUp() && !isEpochPending());
+    for (List<Integer> voters : getRootQuorum().voterSets()) {
+      reply.addVoterSets(VoterSet.newBuilder().addAllNodeIds(voters));
+    }
     for (int groupId : request.getGroupIdsList()) {
       reply
           .addGroupIds(groupId)
@@ -113,6 +118,11 @@ final class SyncExchange implements Barrier.Host {
   @Override
   public boolean isCaughtUp() {
     return root.isCaughtUp();
+  }
+
+  @Override
+  public Quorum getRootQuorum() {
+    return root.isOpen() ? root.getGroup().getQuorum() : Quorum.UNKNOWN;
   }
 
   /** Applies the entries that have become stable, and serves the requests that waited for them. */

@@ -1,37 +1,70 @@
 package dev.factd.core.root;
 
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Quorum;
 import dev.factd.core.wire.Sync;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import dev.factd.core.wire.VoterSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * Takes the highest revision among a majority of the root voters. That majority intersects the one
- * that made a revision stable. A relay replies with the result of such a round. Runs on the node
- * loop.
+ * Derives a round's revision from the replies of the root voters. Each reply names its sender's
+ * {@link ConsensusGroup#getQuorum quorum}. A round needs senders that reach this node's quorum and
+ * each other's, because any one of them may lack a change of voters. They then include a node that
+ * has received every stable revision; see journal/barrier-quorum.md. A relay replies with the
+ * result of such a round. Runs on the node loop.
  */
 final class VoterReplies {
   /** {@code revision} covers every revision that was stable when {@code round} started. */
   record Target(long round, long revision) {}
 
+  private record Reply(long receivedRevision, Quorum quorum) {}
+
   private final EvidenceFeed feed;
   private final EvidenceTable table;
   private final MajorityTracker repliedRounds = new MajorityTracker();
-  private final Int2LongOpenHashMap repliedRevisions = new Int2LongOpenHashMap();
 
-  private Target relayedTarget = new Target(0, 0);
+  /** By sender, the reply to its round in {@code repliedRounds}. */
+  private final Int2ObjectLinkedOpenHashMap<Reply> replies = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final IntArrayList countedIds = new IntArrayList();
+  private Quorum localQuorum = Quorum.UNKNOWN;
+  private Target target = new Target(0, 0);
 
   VoterReplies(EvidenceFeed feed, EvidenceTable table) {
     this.feed = feed;
     this.table = table;
   }
 
+  /** Call it at the start of each round. */
+  void setLocalQuorum(Quorum quorum) {
+    localQuorum = quorum;
+  }
+
+  /** Adds requests for the voters of this node's quorum, and of their quorums in turn. */
   void addRequests(
       Map<Integer, Sync.Builder> requests, boolean asksAllVoters, boolean isSubscription) {
-    List<Integer> voters = feed.getVoters();
-    for (int voter :
-        asksAllVoters ? voters : repliedRounds.selectMajority(voters, requests.keySet())) {
-      requests.computeIfAbsent(voter, _ -> Sync.newBuilder()).setIsSubscription(isSubscription);
+    // A node that knows no quorum yet still gets entries with the replies.
+    List<List<Integer>> voterSets =
+        new ArrayList<>(
+            localQuorum.equals(Quorum.UNKNOWN)
+                ? List.of(feed.getVoters())
+                : localQuorum.voterSets());
+    for (int index = 0; index < voterSets.size(); index++) {
+      List<Integer> voters = voterSets.get(index);
+      for (int voter :
+          asksAllVoters ? voters : repliedRounds.selectMajority(voters, requests.keySet())) {
+        requests.computeIfAbsent(voter, _ -> Sync.newBuilder()).setIsSubscription(isSubscription);
+        for (List<Integer> reportedVoters : getQuorum(voter).voterSets()) {
+          if (!voterSets.contains(reportedVoters)) {
+            voterSets.add(reportedVoters);
+          }
+        }
+      }
     }
   }
 
@@ -42,29 +75,62 @@ final class VoterReplies {
       repliedRounds.recordRefusal(senderId);
       return;
     }
-    if (reply.getIsRelayed() && reply.getRound() > relayedTarget.round) {
-      relayedTarget = new Target(reply.getRound(), reply.getStableRevision());
+    if (reply.getIsRelayed() && reply.getRound() > target.round) {
+      target = new Target(reply.getRound(), reply.getStableRevision());
     }
-    if (reply.getIsCaughtUp()) {
-      repliedRounds.recordValue(senderId, reply.getRound());
-      repliedRevisions.mergeLong(senderId, reply.getReceivedRevision(), Math::max);
-    } else {
+    if (!reply.getIsCaughtUp() || reply.getVoterSetsCount() == 0) {
       repliedRounds.recordRefusal(senderId);
+    } else if (reply.getRound() > repliedRounds.getValue(senderId)) {
+      repliedRounds.recordValue(senderId, reply.getRound());
+      Quorum quorum =
+          new Quorum(reply.getVoterSetsList().stream().map(VoterSet::getNodeIdsList).toList());
+      replies.put(senderId, new Reply(reply.getReceivedRevision(), quorum));
+      // A reply also counts for the earlier rounds, which other senders may have answered.
+      replies.keySet().forEach((int id) -> tryCompleteRound(repliedRounds.getValue(id)));
     }
   }
 
-  Target findTarget() {
-    List<Integer> voters = feed.getVoters();
-    long round = repliedRounds.findMajorityValue(voters);
-    if (round <= relayedTarget.round) {
-      return relayedTarget;
+  /** Returns the newest round that has enough replies. */
+  Target getTarget() {
+    return target;
+  }
+
+  private void tryCompleteRound(long round) {
+    if (round <= target.round) {
+      return;
     }
-    long revision = 0;
-    for (int voter : voters) {
-      if (repliedRounds.getValue(voter) >= round) {
-        revision = Math.max(revision, repliedRevisions.get(voter));
+    countedIds.clear();
+    countedIds.addAll(replies.keySet());
+    countedIds.removeIf((int id) -> repliedRounds.getValue(id) < round);
+    // Each removal can leave another sender without its quorum.
+    for (int index = 0; index < countedIds.size(); ) {
+      if (getQuorum(countedIds.getInt(index)).isReachedBy(countedIds::contains)) {
+        index++;
+      } else {
+        countedIds.removeInt(index);
+        index = 0;
       }
     }
-    return new Target(round, revision);
+    if (localQuorum.isReachedBy(countedIds::contains)) {
+      target = new Target(round, findHighestVoterRevision());
+    }
+  }
+
+  private long findHighestVoterRevision() {
+    long revision = 0;
+    for (int index = 0; index < countedIds.size(); index++) {
+      int senderId = countedIds.getInt(index);
+      if (localQuorum.isVoter(senderId)
+          || countedIds.intStream().anyMatch(id -> getQuorum(id).isVoter(senderId))) {
+        revision =
+            Math.max(revision, Objects.requireNonNull(replies.get(senderId)).receivedRevision);
+      }
+    }
+    return revision;
+  }
+
+  private Quorum getQuorum(int senderId) {
+    Reply reply = replies.get(senderId);
+    return reply == null ? Quorum.UNKNOWN : reply.quorum;
   }
 }

@@ -266,7 +266,7 @@ public final class ShardReplica implements StateMachine {
     host.getBarrier()
         .awaitAsLeader(
             new Barrier.LeaderClaim(
-                LeaderDirectory.getGroupId(shard), term, members.members().voters()),
+                LeaderDirectory.getGroupId(shard), term, getGroup().getQuorum()),
             () -> executor.execute(confirmed),
             onRefusal);
   }

@@ -38,7 +38,6 @@ class EvidenceFeedTest {
               assertThat(entry).isEqualTo(createEntry(revision));
               appliedEntries.add(new WeakReference<>(entry));
             });
-    feed.setInitialVoters(List.of(0));
 
     for (long revision = 1; revision <= ENTRY_COUNT; revision++) {
       feed.receiveEntry(
@@ -47,6 +46,7 @@ class EvidenceFeedTest {
               .setPayload(createEntry(revision).toByteString())
               .build());
     }
+    feed.updateVoters(ENTRY_COUNT, List.of(0));
     feed.applyStableEntries();
 
     assertThat(appliedEntries).hasSize(ENTRY_COUNT);
@@ -94,16 +94,10 @@ class EvidenceFeedTest {
   @Test
   void epochOfAnotherNodeMakesNoEntryStable() {
     List<Long> appliedRevisions = new ArrayList<>();
-    EvidenceFeed feed =
-        new EvidenceFeed(
-            3,
-            new RootState(new EvidenceTable()),
-            new StoppedLoop(),
-            new HeapBudgets(),
-            (revision, _) -> appliedRevisions.add(revision));
-    feed.setInitialVoters(List.of(0, 1, 2));
+    EvidenceFeed feed = createFeed(3, appliedRevisions);
     feed.receiveEntry(
         FeedEntry.newBuilder().setRevision(1).setPayload(createEntry(1).toByteString()).build());
+    feed.updateVoters(1, List.of(0, 1, 2));
 
     feed.learnStableRevision(1_000_000);
     for (int voterId : List.of(0, 1)) {
@@ -115,6 +109,23 @@ class EvidenceFeedTest {
     feed.learnStableRevision(2);
     feed.applyStableEntries();
     assertThat(appliedRevisions).containsExactly(1L);
+  }
+
+  @Test
+  void entryFromAPeerNeedsAMajorityOfTheVotersThatCameWithIt() {
+    List<Long> appliedRevisions = new ArrayList<>();
+    EvidenceFeed feed = createFeed(2, appliedRevisions);
+    Sync.Builder sync = Sync.newBuilder().setReceivedRevision(9);
+    sync.addAllCommittedVoters(List.of(0, 1)).addEntriesBuilder().setRevision(9);
+
+    feed.receiveSync(0, sync.build());
+    feed.updateVoters(3, List.of(0, 1, 2));
+    feed.applyStableEntries();
+    assertThat(appliedRevisions).isEmpty();
+
+    feed.receiveSync(1, Sync.newBuilder().setReceivedRevision(9).build());
+    feed.applyStableEntries();
+    assertThat(appliedRevisions).containsExactly(9L);
   }
 
   /** One copy of 7 MiB takes 6 s at 10 Mbit/s, so no acknowledgement can arrive earlier. */
@@ -143,6 +154,15 @@ class EvidenceFeedTest {
     }
 
     assertBugIsFixed(() -> assertThat(sync.getEntriesCount()).isLessThanOrEqualTo(1));
+  }
+
+  private static EvidenceFeed createFeed(int nodeId, List<Long> appliedRevisions) {
+    return new EvidenceFeed(
+        nodeId,
+        new RootState(new EvidenceTable()),
+        new StoppedLoop(),
+        new HeapBudgets(),
+        (revision, _) -> appliedRevisions.add(revision));
   }
 
   private static RootEntry createEntry(long revision) {

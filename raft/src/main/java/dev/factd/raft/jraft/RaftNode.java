@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftNode extends NodeImpl {
   private static final VarHandle TERM = findField(NodeImpl.class, "currTerm");
   private static final VarHandle CONFIGURATION = findField(NodeImpl.class, "conf");
+  private static final VarHandle CONFIGURATIONS = findField(NodeImpl.class, "configManager");
   private static final VarHandle LOG_MANAGER = findField(NodeImpl.class, "logManager");
   private static final VarHandle BALLOT_BOX = findField(NodeImpl.class, "ballotBox");
   private static final VarHandle FSM_CALLER = findField(NodeImpl.class, "fsmCaller");
@@ -71,12 +72,23 @@ public final class RaftNode extends NodeImpl {
 
   private static final long NO_TERM = -1;
 
+  private final QuorumTracker quorumTracker = new QuorumTracker();
+
   /** The term of the last vote for another node, until {@link #startPreVote} follows it. */
   private volatile long votedTerm = NO_TERM;
 
   public RaftNode(int groupId, int nodeId) {
     super("group-" + groupId, Peers.toPeerId(nodeId));
     GroupPool.registerGroup(getGroupId());
+  }
+
+  /** Call it during {@link #init}, before the log is loaded. */
+  public void installQuorumTracker() {
+    CONFIGURATIONS.set(this, quorumTracker);
+  }
+
+  public QuorumTracker getQuorumTracker() {
+    return quorumTracker;
   }
 
   /** Corrects the state after {@link #init}, before any message is handled. */

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The nodes of a simulation, with their network and their replicated logs. */
@@ -26,12 +25,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Integer> memberIds = new ArrayList<>();
 
-  /** For each generation, its root voters and the time at which a node first had it. */
-  private final TreeMap<Long, VoterSet> voterSets = new TreeMap<>();
-
   private int shardCount;
-
-  private record VoterSet(List<Integer> voters, long timeNanos) {}
 
   /** Starts all nodes with empty disks. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -70,22 +64,6 @@ public final class SimulatedCluster {
 
   void recordLayout(ClusterLayout layout) {
     shardCount = Math.max(shardCount, layout.getShardsCount());
-    if (layout.getGeneration() > 0) {
-      voterSets.putIfAbsent(
-          layout.getGeneration(), new VoterSet(layout.getVotersList(), scheduler.getTimeNanos()));
-    }
-  }
-
-  /** Returns the root voters of every layout that has been the newest since {@code timeNanos}. */
-  List<List<Integer>> listVoterSetsSince(long timeNanos) {
-    List<List<Integer>> result = new ArrayList<>();
-    for (VoterSet voterSet : voterSets.reversed().values()) {
-      result.add(voterSet.voters);
-      if (voterSet.timeNanos < timeNanos) {
-        break;
-      }
-    }
-    return result;
   }
 
   /** Returns the newest run of a node, which may have crashed. */
@@ -147,9 +125,8 @@ public final class SimulatedCluster {
         new SimulatedNode(this, nodeId, override.isDiskTrusted(), override, acceptedLossShards));
   }
 
-  /** Gives crashed nodes the disks of a restore, whose layout generations start again. */
+  /** Gives crashed nodes the disks of a restore. */
   public void installRestoredDisks(Map<Integer, Disk> disks) {
-    voterSets.clear();
     disks.forEach(consensus::replaceDisk);
   }
 

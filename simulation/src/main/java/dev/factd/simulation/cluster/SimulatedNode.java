@@ -246,9 +246,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
                     || network.isLinkDownSince(viaId, receiverId, channel, timeNanos));
   }
 
-  /** Returns whether the voters that do not match form no majority, in any recent layout. */
+  /** Returns whether the voters that do not match form no majority, in any recent configuration. */
   private boolean matchesRootMajority(long timeNanos, Predicate<Integer> otherVoterFilter) {
-    return cluster.listVoterSetsSince(timeNanos).stream()
+    return cluster.getConsensus().listRootVoterSetsSince(timeNanos).stream()
         .allMatch(
             voters ->
                 2

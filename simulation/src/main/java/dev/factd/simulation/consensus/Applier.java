@@ -8,12 +8,16 @@ import com.google.protobuf.ByteString;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.api.EventLoop;
 import dev.factd.simulation.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,8 @@ final class Applier {
   private LogPosition position = LogPosition.EMPTY;
   private Members members;
   private @Nullable Members reportedMembers;
-  private int unreportedMembersCount;
+  private final ArrayDeque<Members> unreportedMembers = new ArrayDeque<>();
+  private int pendingSnapshotCount;
   private boolean isCapturing;
   private boolean isCaughtUpQueued;
   private boolean hasCaughtUp;
@@ -65,7 +70,19 @@ final class Applier {
   }
 
   boolean hasReportedMembers(Members expected) {
-    return unreportedMembersCount == 0 && members.equals(expected);
+    return unreportedMembers.isEmpty() && members.equals(expected);
+  }
+
+  Quorum getQuorum() {
+    if (reportedMembers == null || pendingSnapshotCount > 0) {
+      return Quorum.UNKNOWN;
+    }
+    List<List<Integer>> voterSets = new ArrayList<>(List.of(reportedMembers.voters()));
+    unreportedMembers.forEach(next -> voterSets.add(next.voters()));
+    for (long index = position.index(); index <= log.getLastIndex(); index++) {
+      voterSets.addAll(log.getMembership(index).listVoterSets());
+    }
+    return Quorum.createDistinct(voterSets);
   }
 
   void loadSnapshot() {
@@ -79,6 +96,8 @@ final class Applier {
       }
     }
     reportMembers(snapshot.membership().getEffectiveMembers());
+    pendingSnapshotCount++;
+    queueCall(() -> pendingSnapshotCount--);
   }
 
   /** The replica then has no state for as long as a snapshot may take to load. */
@@ -160,10 +179,10 @@ final class Applier {
   private void reportMembers(Members next) {
     members = next;
     CommittedMembers committed = new CommittedMembers(next, position);
-    unreportedMembersCount++;
+    unreportedMembers.add(next);
     queueCall(
         () -> {
-          unreportedMembersCount--;
+          unreportedMembers.remove();
           reportedMembers = next;
           stateMachine.onMembersChange(committed);
         });

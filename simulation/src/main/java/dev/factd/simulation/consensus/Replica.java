@@ -7,6 +7,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
@@ -170,6 +171,11 @@ public final class Replica implements ConsensusGroup {
   @Override
   public long getVotingTerm() {
     return hasCaughtUp() ? log.term : RECOVERING;
+  }
+
+  @Override
+  public Quorum getQuorum() {
+    return applier.getQuorum();
   }
 
   @Override

@@ -42,6 +42,8 @@ public final class SimulatedConsensus {
   private record Group(
       Members initialMembers, List<RaftLog.Entry> committed, Map<Long, Integer> leadersByTerm) {}
 
+  private record VoterSet(List<Integer> voters, long commitTimeNanos) {}
+
   final Scheduler scheduler;
   final RaftSettings settings;
   private final Network network;
@@ -50,6 +52,8 @@ public final class SimulatedConsensus {
   private final Set<Address> quarantinedAddresses = new HashSet<>();
   private final Map<Integer, Disk> disks = new HashMap<>();
   private final Map<Integer, Group> groups = new TreeMap<>();
+  private final List<VoterSet> rootVoterSets = new ArrayList<>();
+  private LogPosition rootCommitPosition = LogPosition.EMPTY;
   private boolean mayHaveLostEntries;
 
   public SimulatedConsensus(Scheduler scheduler, Network network, RaftSettings settings) {
@@ -205,6 +209,18 @@ public final class SimulatedConsensus {
         : group.committed.getLast().membership().getEffectiveMembers();
   }
 
+  /** Returns each set that has been the committed root voters since {@code timeNanos}. */
+  public List<List<Integer>> listRootVoterSetsSince(long timeNanos) {
+    List<List<Integer>> result = new ArrayList<>();
+    for (VoterSet voterSet : rootVoterSets.reversed()) {
+      result.add(voterSet.voters);
+      if (voterSet.commitTimeNanos < timeNanos) {
+        break;
+      }
+    }
+    return result;
+  }
+
   public boolean hasCaughtUpInAllGroups(int nodeId) {
     return groups.keySet().stream()
         .filter(groupId -> getCommittedMembers(groupId).voters().contains(nodeId))
@@ -269,6 +285,15 @@ public final class SimulatedConsensus {
   }
 
   void checkCommit(int groupId, long index, RaftLog.Entry entry) {
+    LogPosition position = new LogPosition(entry.term(), index);
+    if (groupId == ROOT_GROUP_ID
+        && entry.payload() == null
+        && !rootCommitPosition.isAtLeast(position)) {
+      rootCommitPosition = position;
+      rootVoterSets.add(
+          new VoterSet(
+              entry.membership().getEffectiveMembers().voters(), scheduler.getTimeNanos()));
+    }
     if (mayHaveLostEntries) {
       return;
     }
