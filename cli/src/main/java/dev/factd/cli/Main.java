@@ -7,7 +7,9 @@ import dev.factd.bench.verify.VerifyCommand;
 import dev.factd.cli.backup.BackupCommand;
 import dev.factd.cli.cluster.ClusterCommand;
 import dev.factd.cli.cluster.CredentialsCommand;
+import dev.factd.cli.cluster.InitCommand;
 import dev.factd.cli.cluster.NodeCommand;
+import dev.factd.cli.cluster.ReplicasCommand;
 import dev.factd.cli.cluster.SplitCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ErrorReporter;
@@ -42,7 +44,9 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      InitCommand.class,
       NodeCommand.class,
+      ReplicasCommand.class,
       SplitCommand.class,
       ServerCommand.class,
       CredentialsCommand.class,

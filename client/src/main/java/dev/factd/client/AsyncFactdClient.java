@@ -20,6 +20,8 @@ import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.InitClusterRequest;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
@@ -42,6 +44,7 @@ import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import io.grpc.MethodDescriptor;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +323,16 @@ public final class AsyncFactdClient {
         timeoutNanos);
   }
 
+  /**
+   * Founds a cluster on its founding nodes, which must all run and be empty. Returns those nodes,
+   * before they are ready.
+   */
+  public CompletableFuture<InitClusterResponse> initCluster() {
+    InitClusterRequest request =
+        InitClusterRequest.newBuilder().setRequestId(new SecureRandom().nextLong() | 1).build();
+    return unaryCalls.submitChange(FactdGrpc.getInitClusterMethod(), request, timeoutNanos);
+  }
+
   /** Adds a node, or changes its labels. Replicas move to it in the background. */
   public CompletableFuture<Topology> addNode(NodeInfo node) {
     return changeMembership(ChangeMembershipRequest.newBuilder().setAdd(node));
@@ -333,6 +346,11 @@ public final class AsyncFactdClient {
   /** Starts to split shards until there are at least {@code shardCount}. Shards never merge. */
   public CompletableFuture<Topology> splitShards(int shardCount) {
     return changeMembership(ChangeMembershipRequest.newBuilder().setShardCount(shardCount));
+  }
+
+  /** Starts to raise the replica count, or keeps it. It then no longer rises by itself. */
+  public CompletableFuture<Topology> setReplicaCount(int replicaCount) {
+    return changeMembership(ChangeMembershipRequest.newBuilder().setReplicaCount(replicaCount));
   }
 
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */

@@ -10,6 +10,7 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactGroups;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
@@ -217,6 +218,14 @@ public final class FactdClient implements AutoCloseable {
     cluster.await(() -> asyncClient.unsubscribe(name));
   }
 
+  /**
+   * Founds a cluster on its founding nodes, which must all run and be empty. Returns those nodes,
+   * before they are ready.
+   */
+  public InitClusterResponse initCluster() {
+    return cluster.await(asyncClient::initCluster);
+  }
+
   /** Adds a node, or changes its labels. Replicas move to it in the background. */
   public Topology addNode(NodeInfo node) {
     return cluster.await(() -> asyncClient.addNode(node));
@@ -230,6 +239,11 @@ public final class FactdClient implements AutoCloseable {
   /** Starts to split shards until there are at least {@code shardCount}. Shards never merge. */
   public Topology splitShards(int shardCount) {
     return cluster.await(() -> asyncClient.splitShards(shardCount));
+  }
+
+  /** Starts to raise the replica count, or keeps it. It then no longer rises by itself. */
+  public Topology setReplicaCount(int replicaCount) {
+    return cluster.await(() -> asyncClient.setReplicaCount(replicaCount));
   }
 
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */

@@ -69,6 +69,13 @@ public final class LocalCluster implements AutoCloseable {
     return nodeCount;
   }
 
+  /** Returns whether {@code directory} has the data directory of a node below {@code nodeCount}. */
+  public static boolean hasDataDirectory(Path directory, int nodeCount) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(builder(directory)::getDataDirectory)
+        .anyMatch(Files::exists);
+  }
+
   /** Returns the value of the server's --nodes flag. */
   public static String formatNodeAddresses(int basePort, int nodeCount) {
     return IntStream.range(0, nodeCount)
@@ -90,6 +97,7 @@ public final class LocalCluster implements AutoCloseable {
     private @Nullable Path credentialsDirectory;
     private boolean isHttpEnabled;
     private boolean isDetached;
+    private @Nullable Boolean isAutoInit;
 
     // From then on, a founding node with an empty disk may have no other founding node to rejoin.
     volatile boolean hasRemovedNode;
@@ -142,15 +150,24 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
+    /** Whether each node's first process gets --auto-init. Default: if no data directory exists. */
+    public Builder setAutoInit(boolean value) {
+      isAutoInit = value;
+      return this;
+    }
+
     /** Starts the processes. Does not wait until they are ready. */
     public LocalCluster start() throws IOException {
       Files.createDirectories(directory);
       PortBlock ports =
           basePort == 0 ? PortBlock.reserveAny(nodeCount) : PortBlock.reserve(basePort, nodeCount);
       LocalCluster cluster = new LocalCluster(ports, this);
+      boolean isFounding =
+          isAutoInit == null ? !hasDataDirectory(directory, nodeCount) : isAutoInit;
+      String[] firstArguments = isFounding ? new String[] {"--auto-init"} : new String[0];
       try {
         for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-          cluster.startNewNode();
+          cluster.startNewNode(firstArguments);
         }
         return cluster;
       } catch (IOException e) {
@@ -165,11 +182,7 @@ public final class LocalCluster implements AutoCloseable {
      */
     public LocalCluster startAndWait(Duration timeout)
         throws IOException, InterruptedException, TimeoutException {
-      boolean isMovable =
-          basePort == 0
-              && IntStream.range(0, nodeCount)
-                  .mapToObj(this::getDataDirectory)
-                  .noneMatch(Files::exists);
+      boolean isMovable = basePort == 0 && !hasDataDirectory(directory, nodeCount);
       for (int attempt = 1; ; attempt++) {
         LocalCluster cluster = start();
         try {
@@ -240,12 +253,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a node with the next id. After the founding nodes, each waits until it is added. */
-  public synchronized LocalNode startNewNode() throws IOException {
+  public synchronized LocalNode startNewNode(String... extraArguments) throws IOException {
     if (nodes.size() >= PortBlock.MAX_NODE_COUNT) {
       throw new IOException("All " + PortBlock.MAX_NODE_COUNT + " node ids have been used");
     }
     LocalNode node = new LocalNode(nodes.size(), ports, builder);
-    node.restart();
+    node.restart(extraArguments);
     nodes.add(node);
     return node;
   }

@@ -131,6 +131,7 @@ final class Server {
             removal::countDown);
     NodeConfig config = options.createNodeConfig();
     checkSurvivorsAreMembers(config.survivorIds(), environment.getSavedLayout());
+    logFoundingWarning(config, environment.getSavedLayout());
     Node node = new Node(config, environment);
     transport.getClusterUid().learnValue(environment.getSavedLayout().getClusterUid());
     transport
@@ -152,6 +153,18 @@ final class Server {
       throw new IOException(
           "--force-members lists the nodes %s, which were removed or dropped and cannot return. List only nodes from %s; a shard's files on a former node can be copied to one of them for --accept-loss"
               .formatted(formerIds, Layouts.listNodeIds(layout)));
+    }
+  }
+
+  private void logFoundingWarning(NodeConfig config, ClusterLayout savedLayout) {
+    boolean hasCluster = Layouts.isCommitted(savedLayout);
+    if (hasCluster && config.isAutoInit()) {
+      LOG.warn(
+          "This node belongs to a cluster. Remove --auto-init or FACTD_AUTO_INIT, which would found a new cluster if the data directories were missing");
+    } else if (!hasCluster && !config.isAutoInit() && !config.initialNodes().isEmpty()) {
+      LOG.warn(
+          "The data directory {} holds no cluster, so this node waits for a member that has data. For a new cluster, start all founding nodes and run 'factd init' once. Otherwise check that the volume is mounted",
+          options.dataDirectory);
     }
   }
 

@@ -111,7 +111,7 @@ public final class TestCluster implements AutoCloseable {
                 directory.resolve("process-" + processes.size() + ".log"))
             .addJvmOptions(List.of(jvmOptions))
             .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes())
-            .addArguments("--shards", "" + shardCount)
+            .addArguments("--auto-init", "--shards", "" + shardCount)
             .addArguments("--data-directory", directory.resolve(dataDirectoryName).toString())
             .addArguments("--http-port", "" + getHttpPort(nodeId))
             .addArguments("--enable-fault-injection")

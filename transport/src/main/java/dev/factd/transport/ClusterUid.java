@@ -2,13 +2,21 @@ package dev.factd.transport;
 
 import java.net.ProtocolException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Separates two clusters that have the same id and addresses, as after all founding nodes lost
  * their disks. Thread-safe.
  */
 public final class ClusterUid {
+  /** Far above the longest reconnection backoff, so a running node never expires. */
+  private static final long FOREIGN_NODE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Map<Integer, Long> refusalNanosByNode = new ConcurrentHashMap<>();
   private volatile long value;
   private volatile Set<Integer> founderIds = Set.of();
 
@@ -27,6 +35,14 @@ public final class ClusterUid {
   /** Until the uid is known, these nodes may be founding a cluster, and no other may interfere. */
   public void setFounderIds(Set<Integer> nodeIds) {
     founderIds = Set.copyOf(nodeIds);
+  }
+
+  /** Returns the nodes of an existing cluster that were recently refused, as no founders. */
+  public Set<Integer> listForeignNodeIds() {
+    refusalNanosByNode
+        .values()
+        .removeIf(refusalNanos -> System.nanoTime() - refusalNanos > FOREIGN_NODE_EXPIRY_NANOS);
+    return new TreeSet<>(refusalNanosByNode.keySet());
   }
 
   /** Returns whether a node that reports {@code peerUid} may send messages to this one. */
@@ -51,6 +67,7 @@ public final class ClusterUid {
               hello.clusterUid(),
               expected));
     }
+    refusalNanosByNode.put(hello.senderId(), System.nanoTime());
     throw new ProtocolException(
         String.format(
             Locale.ROOT,

@@ -34,6 +34,11 @@ final class ClusterDirectory {
     return directory.resolve("env");
   }
 
+  /** The environment file is written once the nodes are ready. */
+  boolean hasCompletedStart() {
+    return Files.exists(getEnvironmentFile());
+  }
+
   Optional<ClusterSettings> readSettings() throws IOException {
     return Files.exists(getSettingsFile())
         ? Optional.of(new JsonMapper().readValue(getSettingsFile().toFile(), ClusterSettings.class))

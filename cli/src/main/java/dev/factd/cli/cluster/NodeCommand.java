@@ -80,7 +80,7 @@ public final class NodeCommand {
   }
 
   abstract static class ChangeCommand extends TableCommand {
-    @Option(names = "--no-wait", description = "Return before the replicas have moved.")
+    @Option(names = "--no-wait", description = "Return once the change is accepted.")
     private boolean isWaitSkipped;
 
     abstract Topology requestChange(FactdClient client);

@@ -127,6 +127,13 @@ final class StartCommand extends OutputCommand {
           "%s holds a cluster with --nodes %s --base-port %s. Give another --directory."
               .formatted(directory.getPath(), stored.nodeCount(), stored.basePort()));
     }
+    if (directory.hasCompletedStart()
+        && !LocalCluster.hasDataDirectory(directory.getPath(), stored.nodeCount())) {
+      throw new CommandException(
+          ExitStatus.CONFLICT,
+          "The data directories of all nodes in %1$s are missing. Put them back, or delete %1$s to start a new, empty cluster."
+              .formatted(directory.getPath()));
+    }
     return new ClusterSettings(
         stored.nodeCount(), stored.basePort(), isSecure || stored.isSecure());
   }
@@ -138,6 +145,7 @@ final class StartCommand extends OutputCommand {
             .setBasePort(settings.basePort())
             .setHttpEnabled(true)
             .setDetached(true)
+            .setAutoInit(!directory.hasCompletedStart())
             .addServerArguments(serverArguments.toArray(String[]::new));
     if (settings.isSecure()) {
       generateCredentials(settings);

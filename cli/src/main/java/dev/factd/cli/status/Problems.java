@@ -8,11 +8,14 @@ import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ReplicaStatus;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.protocol.Topology;
 import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Names whatever blocks progress. */
 final class Problems {
@@ -35,6 +38,7 @@ final class Problems {
                 problems.add(
                     "No running member has the facts of shard %1$s. Start or add a node with its files unless it was dropped, restore a backup, or restart all nodes with --force-members and --accept-loss %1$s. Before that restart, copy the shard's directory from a dropped node to a member; without one, import the definitions again."
                         .formatted(shard)));
+    addSingleReplicaProblem(problems, summary);
     addFunctionProblems(problems, summary);
     long undefinedInputCount = summary.sumOverLeaders(LeaderStatus::getUndefinedInputCount);
     if (undefinedInputCount > 0) {
@@ -55,6 +59,33 @@ final class Problems {
                         + " has filled the outbox, so repairs stop. Consume it or delete it."));
     ProgressProblems.addProblems(problems, summary);
     return problems;
+  }
+
+  private static void addSingleReplicaProblem(List<String> problems, ClusterSummary summary) {
+    summary.getReports().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .map(NodeStatus::getTopology)
+        .max(Comparator.comparingLong(Topology::getRevision))
+        .filter(topology -> topology.getNodesCount() > 1 && hasSingleReplica(topology))
+        .ifPresent(
+            topology ->
+                problems.add(
+                    "The cluster has %s nodes, but data with only one replica, which one lost disk destroys. %s"
+                        .formatted(topology.getNodesCount(), describeReplicaRemedy(topology))));
+  }
+
+  private static boolean hasSingleReplica(Topology topology) {
+    return topology.getRootVotersCount() == 1
+        || topology.getShardsList().stream().anyMatch(shard -> shard.getReplicasCount() == 1);
+  }
+
+  private static String describeReplicaRemedy(Topology topology) {
+    if (topology.getReplicaCount() > 1) {
+      return "'factd node wait' follows the copying of further replicas.";
+    }
+    return topology.getNodesCount() < 3
+        ? "Add a third node, and run 'factd replicas 3'."
+        : "Run 'factd replicas 3'.";
   }
 
   private static void addTooSlowFacts(List<String> problems, ClusterSummary summary) {

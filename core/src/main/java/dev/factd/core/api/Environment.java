@@ -7,6 +7,7 @@ import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
+import java.util.Set;
 
 /** Everything outside the state machines of a node. The server and the simulation implement it. */
 public interface Environment {
@@ -38,6 +39,11 @@ public interface Environment {
 
   /** Returns a layout that an earlier run reported, or the default instance. It may be old. */
   ClusterLayout getSavedLayout();
+
+  /** Returns the nodes that were recently refused because they belong to an existing cluster. */
+  default Set<Integer> listForeignNodeIds() {
+    return Set.of();
+  }
 
   /** Creates an empty log. A shard has two while it loads a snapshot. Any thread may call this. */
   NoticeLog createNoticeLog(int shard);

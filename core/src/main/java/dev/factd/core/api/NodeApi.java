@@ -11,6 +11,8 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.InitClusterRequest;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
@@ -98,6 +100,8 @@ public interface NodeApi {
   CompletableFuture<Topology> getTopology();
 
   CompletableFuture<NodeStatus> getStatus();
+
+  CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request);
 
   CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request);
 

@@ -70,8 +70,10 @@ final class Heartbeats {
     if (originId == senderId) {
       exchangeLayout(senderId, heartbeat);
     }
-    if (!member.root.isOpen()) {
+    if (!Layouts.isCommitted(member.getLayout())) {
       member.layoutExchange.recordHeartbeat(originId, heartbeat);
+    }
+    if (!member.root.isOpen()) {
       member.openRootIfPermitted();
       return;
     }

@@ -34,7 +34,10 @@ public final class InitialLayout {
     if (config.initialNodes().isEmpty()) {
       return ClusterLayout.getDefaultInstance();
     }
-    return createLayout(config.initialNodes(), config.shardCount(), config.replicaCount());
+    return createLayout(config.initialNodes(), config.shardCount(), config.replicaCount())
+        .toBuilder()
+        .setIsReplicaCountExplicit(config.isReplicaCountExplicit())
+        .build();
   }
 
   public static ClusterLayout createLayout(

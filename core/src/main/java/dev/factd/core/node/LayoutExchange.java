@@ -1,28 +1,43 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.Environment;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which layout a node gets before it has joined. Runs on the node loop.
  *
  * <p>A node with a new data directory does not know which nodes a recovery has dropped. It would
  * complete their quorum if they started again. So it opens no replica until a node that has passed
- * a barrier since its own start sends it a layout, or until all founding nodes are new too.
+ * a barrier since its own start sends it a layout, or until it founds a cluster.
+ *
+ * <p>The only root voter of a cluster with one replica needs no reply in order to lead. Its disk
+ * may be a copy from before the replica count was raised, so it first gives the other nodes time to
+ * send a newer layout.
  */
 final class LayoutExchange {
+  /** The time in which running members contact a node. They reconnect at least every 500 ms. */
+  static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  final ClusterFounding founding;
+
   private final NodeConfig config;
-  private final Set<Integer> awaitedFounderIds = new TreeSet<>();
+  private final EventLoop loop;
+  private final long startNanos;
   private final Set<Integer> nodeIdsWithData = new TreeSet<>();
 
-  LayoutExchange(NodeConfig config) {
+  LayoutExchange(NodeConfig config, Environment environment) {
     this.config = config;
-    config.initialNodes().forEach(node -> awaitedFounderIds.add(node.getId()));
-    awaitedFounderIds.remove(config.nodeId());
+    loop = environment.getNodeLoop();
+    startNanos = loop.getNanoTime();
+    founding = new ClusterFounding(config, environment);
   }
 
   void fillHeartbeat(Heartbeat.Builder heartbeat, ClusterLayout layout) {
@@ -30,19 +45,26 @@ final class LayoutExchange {
         .setLayoutGeneration(layout.getGeneration())
         .setHasCommittedLayout(Layouts.isCommitted(layout))
         .setAcceptsUnconfirmedLayout(config.isDiskTrusted() || !config.survivorIds().isEmpty());
+    founding.fillHeartbeat(heartbeat);
   }
 
   void recordHeartbeat(int senderId, Heartbeat heartbeat) {
     if (heartbeat.getHasCommittedLayout()) {
       nodeIdsWithData.add(senderId);
     } else {
-      awaitedFounderIds.remove(senderId);
+      nodeIdsWithData.remove(senderId);
     }
+    founding.recordHeartbeat(heartbeat);
   }
 
   boolean mayOpenRoot(ClusterLayout layout) {
-    return Layouts.isCommitted(layout)
-        || (layout.getGeneration() > 0 && awaitedFounderIds.isEmpty());
+    if (!Layouts.isCommitted(layout)) {
+      return founding.mayOpenRoot();
+    }
+    boolean mayLeadAlone =
+        ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()) == 1
+            && layout.getVotersList().contains(config.nodeId());
+    return !mayLeadAlone || loop.getNanoTime() - startNanos >= CONTACT_TIMEOUT_NANOS;
   }
 
   /** Returns whether a node with {@code layout} sends it to the sender of {@code heartbeat}. */
@@ -55,7 +77,10 @@ final class LayoutExchange {
   }
 
   /** Describes why the root replica is not open. */
-  String describeWait() {
+  String describeWait(ClusterLayout layout) {
+    if (Layouts.isCommitted(layout)) {
+      return "the node has just started, and another member may still send a newer layout";
+    }
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "
           + nodeIdsWithData
@@ -63,6 +88,6 @@ final class LayoutExchange {
     }
     return config.initialNodes().isEmpty()
         ? "waiting for 'factd node add'"
-        : "waiting for the founding nodes " + awaitedFounderIds;
+        : founding.describeWait();
   }
 }

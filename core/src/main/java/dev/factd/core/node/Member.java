@@ -82,7 +82,7 @@ final class Member implements ShardHost, RootListener {
     ClusterLayout savedLayout = environment.getSavedLayout();
     this.layout =
         savedLayout.getGeneration() > 0 ? savedLayout : InitialLayout.createLayout(config);
-    this.layoutExchange = new LayoutExchange(config);
+    this.layoutExchange = new LayoutExchange(config, environment);
     this.shardMap = Layouts.getShardMap(layout);
     this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);

@@ -30,6 +30,8 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.InitClusterRequest;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
@@ -317,6 +319,16 @@ public final class Node implements NodeApi {
   @Override
   public CompletableFuture<Topology> getTopology() {
     return statusReader.getTopology();
+  }
+
+  @Override
+  public CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request) {
+    return admit(
+        request,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> member.layoutExchange.founding.acceptRequest(request, member.getLayout()),
+                member.loop));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
@@ -143,7 +144,9 @@ final class ReplicaManager {
     ShardReplica replica =
         new ShardReplica(
             shard,
-            Layouts.getShardMembers(placement, layoutSupplier.get().getReplicaCount()),
+            Layouts.getShardMembers(
+                placement,
+                ReplicaCounts.getEffectiveCount(layoutSupplier.get(), placement.getReplicasList())),
             host,
             environment.getShardLoop(shard),
             random.nextLong());

@@ -45,6 +45,7 @@ final class StatusReader {
             .setRestoreRevision(layout.getRestoreRevision())
             .setFoundingShardCount(layout.getFoundingShardCount())
             .setTargetShardCount(layout.getTargetShardCount())
+            .setReplicaCount(layout.getReplicaCount())
             .addAllLostShards(member.controller.lostShards.listLostShards(layout))
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
@@ -94,7 +95,7 @@ final class StatusReader {
                 status
                     .getRootBuilder()
                     .setIsRecovering(true)
-                    .setRecoveryDetail(member.layoutExchange.describeWait());
+                    .setRecoveryDetail(member.layoutExchange.describeWait(member.getLayout()));
               }
               return status.build();
             },

@@ -17,7 +17,7 @@ public final class LayoutPlanner {
       ClusterLayout layout, ClusterObservation observation) {
     NodePool pool = new NodePool(layout, observation);
     ClusterLayout.Builder next =
-        layout.toBuilder()
+        ReplicaCounts.planCount(layout, observation, pool).toBuilder()
             .clearVoters()
             .addAllVoters(VoterPlanner.planVoters(layout, observation, pool))
             .clearShards()

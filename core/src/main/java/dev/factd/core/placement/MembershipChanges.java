@@ -33,8 +33,11 @@ public final class MembershipChanges {
   public static Optional<ClusterLayout> applyRequest(
       ClusterLayout layout, ChangeMembershipRequest request) {
     checkArgument(
-        request.hasAdd() || request.hasRemove() || request.hasShardCount(),
-        "add, remove and shard_count are all absent");
+        request.hasAdd()
+            || request.hasRemove()
+            || request.hasShardCount()
+            || request.hasReplicaCount(),
+        "add, remove, shard_count and replica_count are all absent");
     ClusterLayout next = layout;
     if (request.hasRemove()) {
       next = markLeaving(next, request.getRemove());
@@ -50,6 +53,9 @@ public final class MembershipChanges {
       if (count > Math.max(layout.getShardsCount(), layout.getTargetShardCount())) {
         next = next.toBuilder().setTargetShardCount(count).build();
       }
+    }
+    if (request.hasReplicaCount()) {
+      next = setReplicaCount(next, request.getReplicaCount());
     }
     if (next.equals(layout)) {
       return Optional.empty();
@@ -107,6 +113,24 @@ public final class MembershipChanges {
     return next.build();
   }
 
+  private static ClusterLayout setReplicaCount(ClusterLayout layout, int count) {
+    checkArgument(
+        ReplicaCounts.PERMITTED_COUNTS.contains(count),
+        "replica_count must be 1, 3 or 5, but is " + count);
+    checkState(
+        count >= layout.getReplicaCount(),
+        "the replica count is %s, and cannot be lowered to %s; restore a backup with --replicas instead"
+            .formatted(layout.getReplicaCount(), count));
+    int nodeCount = layout.getNodesCount() - layout.getLeavingNodesCount();
+    checkState(
+        count == layout.getReplicaCount() || count <= nodeCount,
+        "%s replicas need as many nodes, but the cluster has %s; add nodes first"
+            .formatted(count, nodeCount));
+    return ReplicaCounts.raiseCount(layout, count).toBuilder()
+        .setIsReplicaCountExplicit(true)
+        .build();
+  }
+
   private static ClusterLayout markLeaving(ClusterLayout layout, int nodeId) {
     if (Layouts.isFormerNode(layout, nodeId) || layout.getLeavingNodesList().contains(nodeId)) {
       return layout;
@@ -147,7 +171,11 @@ public final class MembershipChanges {
     }
     checkState(
         layout.getNodesCount() < MAX_NODE_COUNT, "the limit is " + MAX_NODE_COUNT + " nodes");
-    return layout.toBuilder().addNodes(node).build();
+    // The setter makes the field present in a layout of formats 1 to 3.
+    return layout.toBuilder()
+        .addNodes(node)
+        .setIsReplicaCountExplicit(layout.getIsReplicaCountExplicit())
+        .build();
   }
 
   private static void checkNode(NodeInfo node) {

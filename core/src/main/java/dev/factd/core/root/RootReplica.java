@@ -13,6 +13,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
@@ -137,7 +138,7 @@ public final class RootReplica implements StateMachine {
             hadLog ? new LogPosition(1, 1) : LogPosition.EMPTY,
             List.of(),
             List.of(),
-            layout.getReplicaCount(),
+            ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()),
             // No shard serves without a barrier, so only this group must rule out a recovery.
             true,
             layout.getRemovedNodesList());

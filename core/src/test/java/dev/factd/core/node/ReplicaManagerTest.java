@@ -47,7 +47,8 @@ class ReplicaManagerTest {
               ((Runnable) arguments[0]).run();
               return null;
             });
-    NodeConfig config = new NodeConfig(0, List.of(), 1, 1, 1, 1, 1, 1, Set.of(), List.of(), false);
+    NodeConfig config =
+        new NodeConfig(0, List.of(), 1, 1, true, 1, 1, 1, 1, Set.of(), List.of(), false, false);
     ShardHost host =
         createStub(
             ShardHost.class,

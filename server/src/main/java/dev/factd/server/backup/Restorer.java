@@ -93,7 +93,11 @@ public final class Restorer {
     int replicaCount =
         Objects.requireNonNullElse(requestedReplicaCount, original.getReplicaCount());
     ServerOptions.checkReplicaCount(replicaCount, nodes.size());
-    return InitialLayout.createRestoredLayout(original, nodes, replicaCount, base);
+    ClusterLayout layout = InitialLayout.createRestoredLayout(original, nodes, replicaCount, base);
+    boolean isExplicit = requestedReplicaCount != null || original.getIsReplicaCountExplicit();
+    return isExplicit || original.hasIsReplicaCountExplicit()
+        ? layout.toBuilder().setIsReplicaCountExplicit(isExplicit).build()
+        : layout;
   }
 
   private void writeGroup(

@@ -8,6 +8,7 @@ import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.ShardMap;
 import dev.factd.raft.RaftSettings;
@@ -33,7 +34,6 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ServerOptions {
   private static final int DEFAULT_SHARDS_PER_NODE = 3;
-  private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_GROUPS_PER_NODE = 16;
   private static final int MIN_SNAPSHOT_BYTES = 1024;
 
@@ -73,6 +73,15 @@ public final class ServerOptions {
       description = "Replaces --nodes on a node that joins later. It waits for 'factd node add'.")
   @Nullable String address;
 
+  // Off by default: it saves the step 'factd init', but nodes whose volumes are missing then found
+  // a new cluster. Turn it on for tests and trials. See journal/founding.md.
+  @Option(
+      names = "--auto-init",
+      fallbackValue = "true",
+      description =
+          "For tests and trials: founds a cluster without 'factd init' if all founding nodes are empty, even if that is because their volumes are missing.")
+  boolean isAutoInit;
+
   @Option(
       names = "--cluster-id",
       defaultValue = "factd",
@@ -90,7 +99,7 @@ public final class ServerOptions {
       names = "--replicas",
       paramLabel = "N",
       description =
-          "The replica count of a new cluster: 1, 3 or 5. Default: 3, or 1 with one node. Required with two nodes.")
+          "The replica count of a new cluster: 1, 3 or 5. Default: 3, or 1 until a single node has grown to three. Required with two nodes.")
   @Nullable Integer replicaCount;
 
   @Option(
@@ -262,7 +271,8 @@ public final class ServerOptions {
   /** {@code nodeCount} is 0 if it is unknown. */
   public static void checkReplicaCount(int replicaCount, int nodeCount) {
     checkArgument(
-        List.of(1, 3, 5).contains(replicaCount) && (replicaCount <= nodeCount || nodeCount == 0),
+        ReplicaCounts.PERMITTED_COUNTS.contains(replicaCount)
+            && (replicaCount <= nodeCount || nodeCount == 0),
         "--replicas must be 1, 3 or 5, and at most the node count %s, but is %s",
         Math.max(1, nodeCount),
         replicaCount);
@@ -288,7 +298,8 @@ public final class ServerOptions {
     int nodeCount = Math.max(1, foundingNodes.size());
     int replicas =
         Objects.requireNonNullElse(
-            replicaCount, nodeCount < DEFAULT_REPLICA_COUNT ? 1 : DEFAULT_REPLICA_COUNT);
+            replicaCount,
+            nodeCount < ReplicaCounts.DEFAULT_COUNT ? 1 : ReplicaCounts.DEFAULT_COUNT);
     checkReplicaCount(replicas, foundingNodes.size());
     // Every node also replicates the root group.
     int shardsPerNode = Math.min(DEFAULT_SHARDS_PER_NODE, (MAX_GROUPS_PER_NODE - 1) / replicas);
@@ -317,13 +328,15 @@ public final class ServerOptions {
         foundingNodes,
         shards,
         replicas,
+        replicaCount != null,
         outboxQuotaBytes,
         maxStaleFactCount,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         survivorIds,
         List.copyOf(acceptedLossShards),
-        isDiskTrusted);
+        isDiskTrusted,
+        isAutoInit);
   }
 
   /** Returns the recovery flag with its value in a canonical form, or an empty string. */

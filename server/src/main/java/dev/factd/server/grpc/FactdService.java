@@ -21,6 +21,8 @@ import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.InitClusterRequest;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
@@ -136,6 +138,12 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public void createRequestId(
       CreateRequestIdRequest request, StreamObserver<CreateRequestIdResponse> observer) {
     sendResult(node.createRequestId(), observer);
+  }
+
+  @Override
+  public void initCluster(
+      InitClusterRequest request, StreamObserver<InitClusterResponse> observer) {
+    sendResult(node.initCluster(request), observer);
   }
 
   @Override

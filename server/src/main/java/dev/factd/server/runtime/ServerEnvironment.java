@@ -161,6 +161,11 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
+  public Set<Integer> listForeignNodeIds() {
+    return transport.getClusterUid().listForeignNodeIds();
+  }
+
+  @Override
   public NoticeLog createNoticeLog(int shard) {
     return new BufferedNoticeLog(
         new FileNoticeLog(

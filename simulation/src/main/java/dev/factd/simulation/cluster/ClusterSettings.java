@@ -25,7 +25,34 @@ public record ClusterSettings(
     long sweepIntervalMillis,
     long deadNodeTimeoutMillis,
     double maxClockDrift,
-    RaftSettings raft) {
+    RaftSettings raft,
+    boolean isReplicaCountExplicit) {
+
+  /** Creates the settings of a cluster that keeps its replica count when it grows. */
+  public ClusterSettings(
+      int nodeCount,
+      int spareNodeCount,
+      int replicaCount,
+      int shardCount,
+      int shardLoopCount,
+      long outboxQuotaBytes,
+      long sweepIntervalMillis,
+      long deadNodeTimeoutMillis,
+      double maxClockDrift,
+      RaftSettings raft) {
+    this(
+        nodeCount,
+        spareNodeCount,
+        replicaCount,
+        shardCount,
+        shardLoopCount,
+        outboxQuotaBytes,
+        sweepIntervalMillis,
+        deadNodeTimeoutMillis,
+        maxClockDrift,
+        raft,
+        true);
+  }
 
   public static ClusterSettings drawSettings(Scheduler scheduler, boolean hasSpareNodes) {
     int nodeCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 6));
@@ -57,7 +84,8 @@ public record ClusterSettings(
       int nodeId,
       boolean isDiskTrusted,
       Set<Integer> survivorIds,
-      List<Integer> acceptedLossShards) {
+      List<Integer> acceptedLossShards,
+      boolean isAutoInit) {
     List<NodeInfo> nodes =
         IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
             .mapToObj(ClusterSettings::createNodeInfo)
@@ -67,12 +95,14 @@ public record ClusterSettings(
         nodes,
         shardCount,
         replicaCount,
+        isReplicaCountExplicit,
         outboxQuotaBytes,
         Long.MAX_VALUE,
         sweepIntervalMillis,
         deadNodeTimeoutMillis,
         survivorIds,
         acceptedLossShards,
-        isDiskTrusted);
+        isDiskTrusted,
+        isAutoInit);
   }
 }

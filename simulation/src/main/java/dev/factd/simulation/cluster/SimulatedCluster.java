@@ -1,6 +1,7 @@
 package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.simulation.consensus.Disk;
@@ -26,6 +27,7 @@ public final class SimulatedCluster {
   private final List<Integer> memberIds = new ArrayList<>();
 
   private int shardCount;
+  private boolean isAutoInit = true;
 
   /** Starts all nodes with empty disks. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -62,7 +64,18 @@ public final class SimulatedCluster {
     return shardCount;
   }
 
+  /** Until a layout is committed, nodes start with --auto-init. */
+  boolean isAutoInit() {
+    return isAutoInit;
+  }
+
+  /** Applies to the nodes that start from now on. */
+  public void disableAutoInit() {
+    isAutoInit = false;
+  }
+
   void recordLayout(ClusterLayout layout) {
+    isAutoInit &= !Layouts.isCommitted(layout);
     shardCount = Math.max(shardCount, layout.getShardsCount());
   }
 

@@ -71,7 +71,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
     node =
         new Node(
             settings.createNodeConfig(
-                nodeId, isDiskTrusted, override.survivors(), acceptedLossShards),
+                nodeId,
+                isDiskTrusted,
+                override.survivors(),
+                acceptedLossShards,
+                cluster.isAutoInit()),
             this);
     recordingApi = new RecordingNode(node, this, cluster.getHistory());
     node.start();

@@ -27,6 +27,8 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.InitClusterRequest;
+import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.ListedFact;
@@ -411,6 +413,11 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
     return node.getStatus();
+  }
+
+  @Override
+  public CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request) {
+    return node.initCluster(request);
   }
 
   @Override

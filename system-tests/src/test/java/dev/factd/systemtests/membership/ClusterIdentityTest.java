@@ -50,6 +50,11 @@ class ClusterIdentityTest {
 
       founder.wipe();
       founder.restart();
+      CommandResult init =
+          CommandResult.runFactd("init", "--timeout=2m", "--endpoints=" + founder.getEndpoint());
+      assertThat(init.assertStatus(ExitStatus.CONFLICT).error())
+          .contains("nodes [1] have its data");
+      founder.restart("--auto-init");
 
       try (FactdClient newClient = connectPinned(founder);
           FactdClient survivorClient = connectPinned(survivor)) {

@@ -17,7 +17,7 @@ class TwoNodeClusterTest {
         LocalCluster.builder(directory).setNodeCount(2).addServerArguments("--shards=2").start()) {
       for (LocalNode node : cluster.getNodes()) {
         assertStartIsRefused(node);
-        node.restart("--replicas=1");
+        node.restart("--replicas=1", "--auto-init");
       }
       cluster.waitUntilReady(TIMEOUT);
       // The only root voter refuses its own vote until the other node has replied.

@@ -74,7 +74,7 @@ class AddressChangeTest {
     return buildProcess(Main.class, "node-" + nodeId)
         .setProfile(JvmProfile.NODE)
         .addArguments("server", "--node-id=" + nodeId, "--nodes=" + nodes, "--shards=1")
-        .addArguments("--data-directory=" + directory.resolve("node-" + nodeId))
+        .addArguments("--auto-init", "--data-directory=" + directory.resolve("node-" + nodeId))
         .start();
   }
 

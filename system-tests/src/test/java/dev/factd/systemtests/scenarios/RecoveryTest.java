@@ -10,12 +10,12 @@ import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntilAsserted;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
 import dev.factd.launcher.LocalCluster;
@@ -23,7 +23,6 @@ import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.systemtests.cli.CommandResult;
-import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +31,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recovery flags, and the nodes and data directories that return after a recovery. */
 class RecoveryTest {
@@ -263,9 +261,6 @@ class RecoveryTest {
   }
 
   @ConcurrentTest
-  @ExpectedToFail(
-      value = "The first start of a single node and a start on a wiped disk have the same input",
-      withExceptions = OpenBugException.class)
   void singleFoundingNodeWithAnEmptyDiskFoundsNoNewCluster() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
       LocalNode node = cluster.getProcesses().getNode(0);
@@ -275,8 +270,13 @@ class RecoveryTest {
 
       try (FactdClient client = FactdClient.connect(cluster.getOptions())) {
         Throwable error = catchThrowable(() -> client.get("rate"));
-        assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
         assertThat(error).isInstanceOf(RetryableException.class);
+        assertThat(node.getLogFile()).content().contains("run 'factd init' once");
+
+        String endpoints = "--endpoints=" + node.getEndpoint();
+        CommandResult.runFactd("init", endpoints).assertStatus(ExitStatus.OK);
+        assertThat(client.get("rate").getVersion()).isZero();
+        CommandResult.runFactd("init", endpoints).assertStatus(ExitStatus.CONFLICT);
       }
     }
   }

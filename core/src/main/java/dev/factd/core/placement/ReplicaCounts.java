@@ -1,0 +1,55 @@
+package dev.factd.core.placement;
+
+import dev.factd.core.wire.ClusterLayout;
+import java.util.List;
+
+/**
+ * Raises the replica count of a layout, as pure functions. The other planners then add the missing
+ * replicas and root voters. See journal/replica-count.md.
+ */
+public final class ReplicaCounts {
+  /** The count of a cluster with at least as many nodes, unless an operator chooses another. */
+  public static final int DEFAULT_COUNT = 3;
+
+  public static final List<Integer> PERMITTED_COUNTS = List.of(1, 3, 5);
+
+  private ReplicaCounts() {}
+
+  /**
+   * Returns the replica count by which a group with {@code replicaIds} restarts. A raise takes
+   * effect once the group has grown: until then, its only replica could ask no other about its
+   * disk.
+   */
+  public static int getEffectiveCount(ClusterLayout layout, List<Integer> replicaIds) {
+    return layout.getPreviousReplicaCount() > 0 && replicaIds.size() < layout.getReplicaCount()
+        ? layout.getPreviousReplicaCount()
+        : layout.getReplicaCount();
+  }
+
+  /** Returns {@code layout} with at least {@code count} replicas, in the same generation. */
+  static ClusterLayout raiseCount(ClusterLayout layout, int count) {
+    return count <= layout.getReplicaCount()
+        ? layout
+        : layout.toBuilder()
+            .setPreviousReplicaCount(getEffectiveCount(layout, List.of()))
+            .setReplicaCount(count)
+            .build();
+  }
+
+  /** Starts the automatic raise, or completes a raise, in the same generation. */
+  static ClusterLayout planCount(
+      ClusterLayout layout, ClusterObservation observation, NodePool pool) {
+    int count = layout.getReplicaCount();
+    if (layout.getPreviousReplicaCount() > 0
+        && observation.rootVoters().size() >= count
+        && layout.getShardsList().stream().allMatch(shard -> shard.getReplicasCount() >= count)) {
+      return layout.toBuilder().clearPreviousReplicaCount().build();
+    }
+    // A node that was added, but is not ready, would leave every group with two voters.
+    return layout.hasIsReplicaCountExplicit()
+            && !layout.getIsReplicaCountExplicit()
+            && pool.listDestinations(List.of()).size() >= DEFAULT_COUNT
+        ? raiseCount(layout, DEFAULT_COUNT)
+        : layout;
+  }
+}
