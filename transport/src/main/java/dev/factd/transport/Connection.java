@@ -105,7 +105,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   final void verifyIsNotReplaced(Hello hello) throws ProtocolException {
     if (!incarnations.isAdmitted(hello.senderId(), hello.getIncarnation())) {
       throw new ProtocolException(
-          "another process has replaced one end of the connection to node " + hello.senderId());
+          "node %s has a newer process than the one that started at %s, or this node has"
+              .formatted(hello.senderId(), hello.getIncarnation().getStartTime()));
     }
   }
 

@@ -41,9 +41,9 @@ record Hello(
     output.writeUTF(clusterId);
     output.writeLong(clusterUid);
     output.writeInt(senderId);
+    output.write(announcement.encode());
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
-    output.write(announcement.encode());
     return bytes.toByteArray();
   }
 
@@ -60,6 +60,10 @@ record Hello(
     String clusterId = input.readUTF();
     long clusterUid = input.readLong();
     int senderId = input.readInt();
+    ByteBuffer remainder =
+        ByteBuffer.wrap(payload).slice(payload.length - input.available(), input.available());
+    Announcement announcement = Announcement.decode(remainder);
+    input.skipNBytes(remainder.position());
     int laneIndex = input.readUnsignedByte();
     if (senderId < 0 || laneIndex >= Lane.values().length) {
       throw new ProtocolException("invalid node id " + senderId + " or lane " + laneIndex);
@@ -70,7 +74,6 @@ record Hello(
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
-    Announcement announcement = Announcement.decode(ByteBuffer.wrap(input.readAllBytes()));
     return new Hello(
         clusterId, clusterUid, senderId, announcement, Lane.values()[laneIndex], advertisedAddress);
   }

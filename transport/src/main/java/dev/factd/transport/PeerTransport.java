@@ -66,7 +66,7 @@ public final class PeerTransport implements Closeable {
     IncarnationTable incarnations =
         new IncarnationTable(
             config.nodeId(),
-            new Incarnation(System.currentTimeMillis(), new SecureRandom().nextLong()),
+            Incarnation.create(System.currentTimeMillis(), new SecureRandom()),
             store.getLoadedIncarnations(),
             new IncarnationTable.Host() {
               @Override

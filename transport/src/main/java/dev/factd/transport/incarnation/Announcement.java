@@ -26,7 +26,7 @@ public record Announcement(
 
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + incarnations.size() * ENTRY_BYTES);
-    output.putLong(sender.generation()).putLong(sender.processId()).putInt(incarnations.size());
+    output.putLong(sender.processId()).putLong(sender.generation()).putInt(incarnations.size());
     incarnations.forEach(
         (nodeId, incarnation) ->
             output
@@ -40,7 +40,8 @@ public record Announcement(
   /** Reads one announcement, and leaves the position of {@code input} after it. */
   public static Announcement decode(ByteBuffer input) throws ProtocolException {
     try {
-      Incarnation sender = new Incarnation(input.getLong(), input.getLong());
+      long processId = input.getLong();
+      Incarnation sender = new Incarnation(input.getLong(), processId);
       Map<Integer, Incarnation> incarnations = new TreeMap<>();
       Set<Integer> unstoredNodeIds = new HashSet<>();
       for (int remainingCount = input.getInt(); remainingCount > 0; remainingCount--) {
