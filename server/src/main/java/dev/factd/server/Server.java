@@ -23,6 +23,7 @@ import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.FaultFile;
+import dev.factd.server.runtime.IncarnationFile;
 import dev.factd.server.runtime.LayoutFile;
 import dev.factd.server.runtime.NonBlockingLogStream;
 import dev.factd.server.runtime.RecoveryMarker;
@@ -53,6 +54,7 @@ import org.slf4j.LoggerFactory;
 final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int HANDOVER_TIMEOUT_SECONDS = 5;
+  private static final int DROPPED_EXIT_STATUS = 3;
   private static final int PEER_DESCRIPTOR_DIVISOR = 16;
 
   private final CountDownLatch removal = new CountDownLatch(1);
@@ -217,7 +219,19 @@ final class Server {
             getBindAddress(ownNode.getPeerAddress()),
             ownNode.getPeerAddress(),
             credentials == null ? null : credentials.createPeerTls());
-    return new PeerTransport(config, loops.getNodeIoLoop());
+    return new PeerTransport(
+        config,
+        loops.getNodeIoLoop(),
+        new IncarnationFile(options.dataDirectory),
+        this::haltReplacedProcess);
+  }
+
+  private void haltReplacedProcess() {
+    LOG.error(
+        "Another process has replaced this one as node {}. Start this one again only if the other has stopped",
+        options.nodeId);
+    NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
+    Runtime.getRuntime().halt(DROPPED_EXIT_STATUS);
   }
 
   private RaftSettings createRaftSettings(Path dataDirectory, PeerTransport transport) {

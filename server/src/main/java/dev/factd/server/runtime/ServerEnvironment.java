@@ -140,6 +140,7 @@ public final class ServerEnvironment implements Environment {
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
     Set<Integer> formerNodeIds = Layouts.getFormerNodeIds(layout);
     consensus.setIgnoredNodeIds(formerNodeIds);
+    transport.getIncarnations().setFormerNodeIds(Layouts.getFormerNodeIds(layout));
     consensus.setMaxReplicaCount(countMaxReplicasPerNode(layout));
     layoutFile.saveLayout(layout);
     if (formerNodeIds.contains(transport.getNodeId())) {
@@ -174,6 +175,11 @@ public final class ServerEnvironment implements Environment {
             FileNoticeLog.DEFAULT_SEGMENT_BYTES),
         BufferedNoticeLog.DEFAULT_BUFFER_BYTES,
         freeNoticeBufferBytes);
+  }
+
+  @Override
+  public long getFenceCount() {
+    return transport.getIncarnations().getFenceCount();
   }
 
   @Override
