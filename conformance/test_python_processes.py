@@ -8,7 +8,7 @@ from fakes import FakeNode
 from harness import TIMEOUT_S
 
 PREAMBLE = """
-import multiprocessing, sys, threading, factd, pytest
+import ctypes, multiprocessing, os, sys, factd, pytest
 
 address = sys.argv[1]
 client = factd.Client(address)
@@ -18,6 +18,12 @@ def run_in_child(function):
     child.start()
     child.join()
     assert child.exitcode == 0, child.exitcode
+
+def run_in_child_without_hooks(function):
+    if (pid := ctypes.PyDLL(None).fork()) == 0:
+        function()
+        os._exit(0)
+    assert os.waitpid(pid, 0)[1] == 0
 
 def assert_is_refused(function):
     with pytest.raises(factd.PermanentError, match="fork"):
@@ -49,6 +55,17 @@ def test_parent_and_children_write_with_distinct_ids(node: FakeNode, preparation
     )
     assert collect_written_keys(node) == {"first", "second", "parent"}
     assert len({write.id.client_id for write in node.writes}) == 3
+
+
+def test_child_of_a_fork_in_c_writes_with_its_own_id_or_refuses(node: FakeNode) -> None:
+    run_program(
+        node,
+        "run_in_child_without_hooks(lambda: client.put('child', b''))",
+        "client.put('parent', b'')",
+        "run_in_child_without_hooks(lambda: assert_is_refused(lambda: client.put('refused', b'')))",
+    )
+    assert collect_written_keys(node) == {"child", "parent"}
+    assert len({write.id.client_id for write in node.writes}) == 2
 
 
 def test_inherited_publisher_and_consumer_refuse_calls_and_continue_in_the_parent(node: FakeNode) -> None:

@@ -25,6 +25,9 @@ listing is no proof: once in 300 forks, the next listing showed a gRPC thread ag
 | Close the parent's channels, and give the child a new writer | Chosen. A fork, the child's write and the parent's read took 26 to 40 ms together, on a shared machine. |
 | Also close a worker's channels | A function that forks would lose its lease in every run. Such a child is refused instead. |
 
+A fork in C, as by uWSGI, runs no hook, and another tester (a model) lost writes again that way. Every call now also compares
+the process id.
+
 `conformance/test_python_processes.py` has the tests.
 
 ## Two related slips

@@ -35,10 +35,10 @@ class ProcessOwner:
 
     def __init__(self, description: str) -> None:
         self._description = description
-        self._process = _process
+        self._process = _get_process()
 
     def is_current(self) -> bool:
-        return self._process is _process
+        return self._process is _get_process()
 
     def check_is_current(self) -> None:
         if not self.is_current():
@@ -50,6 +50,7 @@ class ProcessOwner:
 
 class _Process:
     def __init__(self, *, can_connect: bool) -> None:
+        self.pid = os.getpid()
         self.can_connect = can_connect
         self.can_child_connect = can_connect
         self.has_connected_since_fork = False
@@ -63,18 +64,36 @@ _listeners: WeakSet[ForkListener] = WeakSet()
 _after_fork = ExitStack()
 
 
+def detect_fork() -> None:
+    """Reset the listeners in a new child. A fork in C, as by uWSGI, runs no hook, so every call checks this."""
+    global _process
+    if _process.pid == os.getpid():
+        return
+    with _lock:
+        if _process.pid != os.getpid():
+            for listener in list(_listeners):
+                listener._reset_in_child()
+            _process = _Process(can_connect=_process.can_child_connect and not _process.has_connected_since_fork)
+
+
+def _get_process() -> _Process:
+    detect_fork()
+    return _process
+
+
 def add_fork_listener(listener: ForkListener) -> None:
+    detect_fork()
     with _lock:
         _listeners.add(listener)
 
 
 def add_to_worker_count(delta: int) -> None:
     with _lock:
-        _process.worker_count += delta
+        _get_process().worker_count += delta
 
 
 def check_can_connect() -> None:
-    if not _process.can_connect:
+    if not _get_process().can_connect:
         raise PermanentError(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
             "gRPC is unusable in this process, because it was running in the parent during the fork, as for a Worker"
@@ -110,6 +129,7 @@ def _wait_for_grpc_shutdown(timeout_s: float) -> bool:
 
 
 def _prepare_fork() -> None:
+    detect_fork()
     _after_fork.enter_context(_lock)
     # It stays False if a signal handler raises an exception, which does not prevent the fork.
     was_stopped, _process.can_child_connect = _process.can_child_connect, False
@@ -130,11 +150,8 @@ def _finish_fork() -> None:
 
 
 def _finish_fork_in_child() -> None:
-    global _process
-    _process = _Process(can_connect=_process.can_child_connect)
     _finish_fork()
-    for listener in list(_listeners):
-        listener._reset_in_child()
+    detect_fork()
 
 
 if hasattr(os, "register_at_fork"):

@@ -7,7 +7,7 @@ from typing import Self, TypeVar
 
 from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
-from factd._fork import add_fork_listener
+from factd._fork import add_fork_listener, detect_fork
 from factd._limits import check_key_collection, check_value, convert_to_milliseconds, split_into_batches
 from factd._lookups import look_up_batch
 from factd._signals import run_close
@@ -67,11 +67,21 @@ class Client:
     """
 
     def __init__(self, options: ClientOptions | str | None = None) -> None:
-        self._cluster = Cluster(options)
-        self._writer = Writer(self._cluster)
+        self._process_cluster = Cluster(options)
+        self._process_writer = Writer(self._process_cluster)
         # The open consumers and publishers, in the order of their creation.
         self._children: dict[NoticeConsumer | Publisher, None] = {}
         add_fork_listener(self)
+
+    @property
+    def _cluster(self) -> Cluster:
+        detect_fork()
+        return self._process_cluster
+
+    @property
+    def _writer(self) -> Writer:
+        detect_fork()
+        return self._process_writer
 
     def __enter__(self) -> Self:
         return self
@@ -96,9 +106,9 @@ class Client:
         self._cluster.prepare_fork(after_fork)
 
     def _reset_in_child(self) -> None:
-        self._cluster.reset_in_child()
+        self._process_cluster.reset_in_child()
         # With the parent's client id, the cluster would take the child's writes for retries.
-        self._writer = Writer(self._cluster)
+        self._process_writer = Writer(self._process_cluster)
         self._children = {}
 
     def _remove_child(self, child: NoticeConsumer | Publisher) -> None:
