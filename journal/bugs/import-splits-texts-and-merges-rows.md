@@ -21,4 +21,8 @@ A vertical bar in every key now counts as text.
 
 **Cost.** A correct file with one of the signs needs `--allow-uneven-rows` or `--quotes strict`. A file is read twice for as long as its keys leave a delimiter in doubt.
 
+**The guesses were later removed.** A third round of testing stored `c;Oak,brown`, `b;12,-` and two merged rows with exit status 0. Each round had added a sign, and each sign left
+a remainder, because both readings are valid CSV. So the option that was rejected above is now the rule: an unquoted key with another delimiter needs `--allow-delimiters-in-keys`, and a cell
+with a line break and the delimiter needs `--quotes strict`. That deleted ten regular expressions. The cost is one option for a correct file with keys such as `DE|2024`, or with postal addresses.
+
 **Tests.** In `AmbiguousFileTest`: `refusesSemicolonRowsBesideOneWhoseTextHasAComma`, `refusesARowThatIsSplitInsideItsValue`, `refusesStrayQuotationMarksAroundRowsThatLookLikeAText` and `shortMarkdownRulerIsNoRecord`.

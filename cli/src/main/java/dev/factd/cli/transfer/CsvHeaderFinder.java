@@ -28,10 +28,9 @@ final class CsvHeaderFinder {
 
   /**
    * {@code names} are normalized. A name may have line breaks, so the header may have several
-   * lines. {@code isPadded} says that a space follows a delimiter, as in {@code key, value}.
+   * lines.
    */
-  record Header(
-      int lineNumber, int endLineNumber, CSVFormat format, List<String> names, boolean isPadded) {
+  record Header(int lineNumber, int endLineNumber, CSVFormat format, List<String> names) {
     char getDelimiter() {
       return format.getDelimiterString().charAt(0);
     }
@@ -117,11 +116,7 @@ final class CsvHeaderFinder {
       List<String> names = cells.stream().map(Columns::normalizeName).toList();
       if (hasRequiredColumns.test(names)) {
         checkDistinct(names, lineNumber);
-        boolean isPadded =
-            text.lines()
-                .limit(1)
-                .anyMatch(line -> line.contains(format.getDelimiterString() + " "));
-        return new Header(lineNumber, endLineNumber, format, names, isPadded);
+        return new Header(lineNumber, endLineNumber, format, names);
       }
     }
     return null;

@@ -28,8 +28,8 @@ final class CsvRowReader implements RowReader {
   private final List<String> header;
   private final int headerEndLineNumber;
   private final char delimiter;
-  private final boolean isHeaderPadded;
   private final String keyColumn;
+  private final String valueColumn;
   private final MixedDelimiterDetector delimiterDetector;
   private CsvShapeChecker shapeChecker;
   private long lastHeaderLineNumber;
@@ -57,11 +57,11 @@ final class CsvRowReader implements RowReader {
     header = found.names();
     headerEndLineNumber = found.endLineNumber();
     delimiter = found.getDelimiter();
-    isHeaderPadded = found.isPadded();
     lastHeaderLineNumber = headerEndLineNumber;
     keyColumn = Columns.normalizeName(options.keyColumn);
-    delimiterDetector = new MixedDelimiterDetector(found, inputCopy);
-    shapeChecker = new CsvShapeChecker(header, delimiter, isHeaderPadded, rowParser);
+    valueColumn = Columns.normalizeName(options.valueColumn);
+    delimiterDetector = new MixedDelimiterDetector(delimiter, inputCopy);
+    shapeChecker = new CsvShapeChecker(header, delimiter, rowParser);
   }
 
   @Override
@@ -94,15 +94,11 @@ final class CsvRowReader implements RowReader {
   public void checkShape(Row row) throws BadRowException, IOException {
     if (!options.allowUnevenRows) {
       shapeChecker.checkCellCount(row.lineNumber(), cellCount);
-      if (!isExport) {
-        delimiterDetector.addRow(row.lineNumber(), row.getCell(keyColumn));
+      if (!isExport && !options.allowDelimitersInKeys) {
+        long lastLineNumber = headerEndLineNumber + parser.getCurrentLineNumber();
+        delimiterDetector.checkKey(row.getCell(keyColumn), row.lineNumber(), lastLineNumber);
       }
     }
-  }
-
-  @Override
-  public void checkDelimiters() throws BadRowException {
-    delimiterDetector.checkRows();
   }
 
   @Override
@@ -153,7 +149,7 @@ final class CsvRowReader implements RowReader {
               + lineNumber
               + ": the header repeats with other columns, or in another order. Import each part as a file of its own. If the line is a record, give --allow-header-names.");
     }
-    shapeChecker = new CsvShapeChecker(names, delimiter, isHeaderPadded, rowParser);
+    shapeChecker = new CsvShapeChecker(names, delimiter, rowParser);
     lastHeaderLineNumber = lineNumber;
     skipListener.onSkippedLine(lineNumber, "it repeats the header");
   }
@@ -173,6 +169,12 @@ final class CsvRowReader implements RowReader {
             "column %s has no name in the header. Quote a cell that contains the delimiter."
                 .formatted(i + 1));
       }
+    }
+    // A row that ends before its value has a blank one, as if it were padded with delimiters.
+    if (cells.size() < header.size()
+        && header.contains(valueColumn)
+        && !rowParser.hasRequiredColumns(header.subList(0, cells.size()))) {
+      cellsByName.putIfAbsent(valueColumn, "");
     }
     return new Row(lineNumber, cellsByName);
   }

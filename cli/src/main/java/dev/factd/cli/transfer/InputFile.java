@@ -92,8 +92,7 @@ final class InputFile {
           errors.add(e.getMessage());
         }
       }
-      rows.checkDelimiters();
-    } catch (SyntaxException | BadRowException e) {
+    } catch (SyntaxException e) {
       errors.add(e.getMessage());
     }
     if (errors.size() >= MAX_REPORTED_ERROR_COUNT) {

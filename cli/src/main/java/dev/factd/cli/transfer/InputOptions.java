@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 final class InputOptions {
   /** What a quotation mark at the start of a CSV cell means. */
   enum Quotes {
-    /** It quotes the cell, unless that would merge lines that look like rows. */
+    /** It quotes the cell, unless that would merge lines that may be rows. */
     CHECKED,
     STRICT,
     NONE
@@ -50,14 +50,19 @@ final class InputOptions {
       names = "--quotes",
       paramLabel = "checked|strict|none",
       description =
-          "none reads quotation marks as text. checked, the default, refuses a quoted cell whose lines look like rows.")
+          "none reads quotation marks as text. checked, the default, refuses a quoted cell that contains both a line break and the delimiter.")
   Quotes quotes = Quotes.CHECKED;
 
   @Option(
       names = "--allow-uneven-rows",
       description =
-          "Accept CSV rows with fewer cells than the header, with further empty cells, or that seem to have another delimiter.")
+          "Accept CSV rows with fewer cells than the header, or with further empty cells. Implies --allow-delimiters-in-keys.")
   boolean allowUnevenRows;
+
+  @Option(
+      names = "--allow-delimiters-in-keys",
+      description = "Accept an unquoted CSV key that contains a comma, semicolon or vertical bar.")
+  boolean allowDelimitersInKeys;
 
   @Option(
       names = "--allow-header-names",
@@ -83,6 +88,6 @@ final class InputOptions {
       names = "--missing-values",
       paramLabel = "refuse|skip|store",
       description =
-          "What to do with a CSV value that is blank, or a cell with an error such as #N/A. Default: refuse.")
+          "What to do with a CSV value that is blank, a section heading, or a cell with an error such as #N/A. Default: refuse.")
   SpreadsheetRowFilter.Action missingValues = SpreadsheetRowFilter.Action.REFUSE;
 }

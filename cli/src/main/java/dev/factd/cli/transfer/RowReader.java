@@ -10,9 +10,6 @@ interface RowReader {
   /** Checks that the row that was read last, which is to be imported, matches the header. */
   default void checkShape(Row row) throws BadRowException, IOException {}
 
-  /** After the last row, checks that no row has another delimiter than the header. */
-  default void checkDelimiters() throws BadRowException {}
-
   /** Whether {@code row}, the last one read, is the line below the header of a Markdown table. */
   default boolean isMarkdownRuler(Row row) {
     return false;

@@ -39,6 +39,7 @@ final class SpreadsheetRowFilter {
             || (checkTotal(row)
                 && checkErrors(row)
                 && checkBlank(row)
+                && checkHeading(row)
                 && checkRuler(row, isMarkdownRuler)))
         && checkName(row, keyColumn)
         && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
@@ -106,6 +107,30 @@ final class SpreadsheetRowFilter {
         || !hasKey(row)
         || !row.getCell(valueColumn + Columns.BASE64_SUFFIX).isEmpty()
         || applyMissingValueAction(row, valueColumn, "blank");
+  }
+
+  /** Covers the headings that are no key with a blank value. Such a row cannot be stored. */
+  private boolean checkHeading(Row row) throws BadRowException {
+    String heading = "";
+    for (String cell : row.cells().values()) {
+      if (!cell.isEmpty() && !heading.isEmpty()) {
+        return true;
+      }
+      heading = cell.isEmpty() ? heading : cell;
+    }
+    if (hasKey(row)
+        && (row.cells().containsKey(valueColumn)
+            || row.cells().containsKey(valueColumn + Columns.BASE64_SUFFIX))) {
+      return true;
+    }
+    String cause =
+        "the %s is empty, and '%s' looks like a section heading"
+            .formatted(hasKey(row) ? Columns.FUNCTION : keyColumn, heading);
+    if (options.missingValues != Action.SKIP) {
+      throw new BadRowException(row.lineNumber(), cause + ". Give --missing-values skip.");
+    }
+    skipListener.onSkippedLine(row.lineNumber(), cause);
+    return false;
   }
 
   private boolean hasKey(Row row) {

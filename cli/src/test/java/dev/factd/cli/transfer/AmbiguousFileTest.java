@@ -204,7 +204,7 @@ class AmbiguousFileTest {
       })
   void refusesARowWithASemicolonAsItsDelimiter(String rows) throws IOException {
     String text = "key,value\na,1\n" + rows + "\n";
-    assertRefused(text, "line 3", "semicolon", "--allow-uneven-rows");
+    assertRefused(text, "line 3", "semicolon", "--allow-delimiters-in-keys");
     assertRefused(text.replace("value", "function"), "line 3", "semicolon");
     options.allowUnevenRows = true;
     assertThat(readEvidence(text)).hasSize(1 + (int) rows.lines().count());
@@ -214,23 +214,36 @@ class AmbiguousFileTest {
   @ValueSource(
       strings = {
         "key,value\na,1\n\"b;2\",5",
+        "value,key\n1,a\n\"x\ny\",\"b;\"\"2\"\n",
+        "key\tvalue\na\t1\nb;2\t5"
+      })
+  void storesAKeyWithASemicolonThatCannotBeADelimiter(String text) throws IOException {
+    assertThat(readEvidence(text)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\na,Pine\nc;Oak,brown\n",
+        "key,value\na,1\nb;12,-\n",
         "key,value\na,1\nb;2,\"5\"",
-        "key\tvalue\na\t1\nb;2\t5",
         "value,key\n1,a\n5,b;2",
         "key,value\na,1\ncpu;host=2,5",
         "key,value\nb;2,5\nc;3,1.08",
         "key,value\nb;2,5\nc;red,7",
         "key,value\nrow;1,5\nrow;2,7"
       })
-  void storesKeysWithASemicolonThatIsNoDelimiter(String text) throws IOException {
+  void unquotedKeyWithASemicolonNeedsAnOption(String text) throws IOException {
+    assertRefused(text, "semicolon", "--allow-delimiters-in-keys");
+    options.allowDelimitersInKeys = true;
     assertThat(readEvidence(text)).hasSize(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Oak, brown", "red,green", "(3,5)", "Oak, 2", "Oak , brown"})
   void refusesSemicolonRowsBesideOneWhoseTextHasAComma(String value) {
-    assertRefused("key,value\nb;2,5\nc;" + value + "\n", "line 2", "--allow-uneven-rows");
-    assertRefused("key,value\nc;" + value + "\nb;2,5\n", "semicolon", "--allow-uneven-rows");
+    assertRefused("key,value\nb;2,5\nc;" + value + "\n", "line 2", "--allow-delimiters-in-keys");
+    assertRefused("key,value\nc;" + value + "\nb;2,5\n", "semicolon", "--allow-delimiters-in-keys");
   }
 
   @ParameterizedTest
@@ -246,7 +259,7 @@ class AmbiguousFileTest {
         "key,function,parameters\na,f,1\nc;f;Oak, brown"
       })
   void refusesARowThatIsSplitInsideItsValue(String text) throws IOException {
-    assertRefused(text, "line 3", "as its delimiter", "--allow-uneven-rows");
+    assertRefused(text, "line 3", "as its delimiter", "--allow-delimiters-in-keys");
     options.allowUnevenRows = true;
     assertThat(readRecords(text)).hasSize(2);
   }
@@ -262,7 +275,9 @@ class AmbiguousFileTest {
         "key,value\na,1\nc;Oak, \"brown\"",
         "key;value\nSmith, Ann;Berlin\n1,2;5"
       })
-  void storesKeysThatContainAnotherDelimiter(String text) throws IOException {
+  void unquotedKeyWithAnotherDelimiterNeedsAnOption(String text) throws IOException {
+    assertRefused(text, "as its delimiter", "--allow-delimiters-in-keys");
+    options.allowDelimitersInKeys = true;
     assertThat(readEvidence(text)).hasSize(2);
   }
 
@@ -301,6 +316,8 @@ class AmbiguousFileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "key,value\nshelf,\"Oak\n4711, Pine\"\n",
+        "key,value\nlamp,\"Aurora\ndesk,\"\"\ntv,27\"\n",
         "key,value\nlamp,\"Aurora\ntv, Monitor 27\"\n",
         "key,value\nlamp,\"Aurora, red\ntv,Monitor 27\"\n",
         "key,value\nlamp,\"Aurora\ndesk, Oak\ntv, Monitor\"\n",
@@ -325,21 +342,41 @@ class AmbiguousFileTest {
         "name,age\nann,31\nbob,27",
         "1, 2\n3, 4"
       })
-  void textWithCommasAndLineBreaksIsOneValue(String value) throws IOException {
+  void textWithCommasAndLineBreaksNeedsStrictQuotes(String value) throws IOException {
+    assertRefused("key,value\nshop,\"" + value + "\"\n", "line 2", "--quotes strict");
+    options.quotes = InputOptions.Quotes.STRICT;
     for (String key : List.of("shop", "1001", "Rossi", "ann@example.com")) {
       assertThat(readEvidence("key,value\n" + key + ",\"" + value + "\"\n"))
           .containsExactly(key + "=" + value);
     }
   }
 
-  @Test
-  void addressWithACommaInItsLastLineIsOneValue() throws IOException {
-    assertThat(readEvidence("key,value\nshop,\"1 Main Street\nspringfield, IL\"\n"))
-        .containsExactly("shop=1 Main Street\nspringfield, IL");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SKU;Name;Price\nChairs\n101;Oak;80\nTables\n201;Pine;240\n",
+        "SKU;Name;Price\nChairs;;\n101;Oak;80\n;Tables;\n201;Pine;240\n",
+        "Name,SKU,Price\nChairs\nOak,101,80\nTables,,\nPine,201,240\n",
+        "Price\tSKU\nChairs\n80\t101\nTables\t\n240\t201\n"
+      })
+  void sectionHeadingsAreSkippedWithAnOption(String text) throws IOException {
+    selectCatalogueColumns();
+    assertRefused(text, "line 2", "'Chairs'", "line 4", "'Tables'", "--missing-values skip");
+    options.missingValues = Action.SKIP;
+    assertThat(readEvidence(text)).containsExactly("101=80", "201=240");
   }
 
   @Test
-  void jsonWithACommaInItsLastLineIsOneValue() throws IOException {
+  void sectionHeadingAmongDefinitionsIsSkippedWithAnOption() throws IOException {
+    String text = "key,function\nQuotes\na,quote\n";
+    assertRefused(text, "line 2", "section heading", "--missing-values skip");
+    options.missingValues = Action.SKIP;
+    assertThat(readRecords(text)).hasSize(1);
+  }
+
+  @Test
+  void jsonOfSeveralLinesIsOneValueWithStrictQuotes() throws IOException {
+    options.quotes = InputOptions.Quotes.STRICT;
     String json = "{\n\"a\":1,\"b\":2}";
     assertThat(readEvidence("key,value\nfees,\"" + json.replace("\"", "\"\"") + "\"\n"))
         .containsExactly("fees=" + json);
