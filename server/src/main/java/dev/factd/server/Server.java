@@ -11,6 +11,7 @@ import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
 import dev.factd.raft.storage.DurableFiles;
 import dev.factd.raft.storage.SnapshotFile;
+import dev.factd.server.backup.PendingRestore;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.ClientDelay;
@@ -39,6 +40,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -92,6 +94,11 @@ final class Server {
       SnapshotFile.loadCompressionLibrary(
           List.of(directory.getScratchDirectory(), Path.of(System.getProperty("java.io.tmpdir"))));
       EventLoops loops = new EventLoops();
+      if (PendingRestore.isPending(directory.getPath())) {
+        try (PeerTransport restoreTransport = createTransport(loops)) {
+          PendingRestore.completeRestore(directory.getPath(), restoreTransport, Instant.now());
+        }
+      }
       PeerTransport transport = createTransport(loops);
       RaftConsensus consensus =
           new RaftConsensus(
@@ -101,6 +108,7 @@ final class Server {
               createRaftSettings(directory.getPath(), transport),
               FatalErrors::haltProcess);
       Node node = startNode(directory, loops, transport, consensus);
+      PendingRestore.answerProposals(transport, node::getRestoreRevision);
       startClientInterfaces(node, directory, transport);
       recoveryMarker.recordStart();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));

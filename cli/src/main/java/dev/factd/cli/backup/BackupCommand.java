@@ -128,14 +128,30 @@ public final class BackupCommand {
         description = "The replica count: 1, 3 or 5. Default: that of the backup.")
     private @Nullable Integer replicaCount;
 
+    @Option(
+        names = "--separate-copy",
+        description =
+            "Restore an independent cluster, which may run beside the original. The original's clients refuse it.")
+    private boolean isSeparateCopy;
+
+    @Option(
+        names = "--min-base-version",
+        paramLabel = "N",
+        description =
+            "New revisions, versions and token terms exceed N, and the clock in microseconds since 1970.")
+    private long minBaseVersion;
+
     @Override
     public Integer call() throws IOException {
-      Restorer restorer = new Restorer(outputDirectory, nodes, replicaCount);
+      Restorer restorer =
+          new Restorer(outputDirectory, nodes, replicaCount)
+              .setSeparateCopy(isSeparateCopy)
+              .setMinBaseVersion(minBaseVersion);
       Restorer.Result result = restorer.restoreBackup(openBackup(directory), Instant.now());
       StringBuilder text =
           new StringBuilder("Restored " + directory + ": " + formatSummary(result.backup()))
-              .append(
-                  "\nStop the old nodes, move each directory to its host, and start all nodes:");
+              .append(isSeparateCopy ? "" : "\nStop every old node that this host cannot reach.")
+              .append("\nMove each directory to its host, and start all nodes:");
       for (NodeInfo node : nodes) {
         String peerAddress = node.getPeerAddress();
         text.append(
@@ -150,9 +166,13 @@ public final class BackupCommand {
       }
       text.append(
           "\nA backup has no credentials or configuration. Add --security-directory and your other options.");
+      text.append("\nSet FACTD_MIN_EPOCH=")
+          .append(result.baseVersion())
+          .append(" for its clients, so that they refuse the old nodes.");
       Map<String, Object> object = toObject(result.backup());
       object.put("cluster_id", result.clusterId());
       object.put("base_version", result.baseVersion());
+      object.put("min_epoch", result.baseVersion());
       printResult(text.toString(), () -> object);
       return ExitStatus.OK;
     }

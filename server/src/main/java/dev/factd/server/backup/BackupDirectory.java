@@ -2,7 +2,6 @@ package dev.factd.server.backup;
 
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import com.google.common.collect.Comparators;
 import dev.factd.core.backup.BackupAnalyzer;
 import dev.factd.core.backup.InconsistentBackupException;
 import dev.factd.core.fact.ShardBackup;
@@ -20,7 +19,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,20 +44,12 @@ public final class BackupDirectory {
       LongSet danglingHashes,
       long highestVersion,
       BackupSummary summary) {
-    /**
-     * Returns the microseconds since 1970. Only a clock can exceed the versions that were issued
-     * after the backup, also by the clusters of earlier restores: no counter is that fast.
-     */
-    long chooseBaseVersion(Instant now) throws IOException {
-      Instant newestTime =
-          Comparators.max(
-              Instant.EPOCH.plus(highestVersion, ChronoUnit.MICROS), summary.creationTime());
-      if (!now.isAfter(newestTime)) {
+    void checkClock(Instant now) throws IOException {
+      if (!now.isAfter(summary.creationTime())) {
         throw new IOException(
             "this host's clock (%s) is behind the backup (%s), so versions could repeat; set the clock"
-                .formatted(now, newestTime));
+                .formatted(now, summary.creationTime()));
       }
-      return ChronoUnit.MICROS.between(Instant.EPOCH, now);
     }
   }
 
@@ -156,7 +146,7 @@ public final class BackupDirectory {
   /** Checks the format version, checksums, completeness, consistency and the clock. */
   public BackupSummary verifyBackup(Instant now) throws IOException {
     Contents contents = readContents();
-    contents.chooseBaseVersion(now);
+    contents.checkClock(now);
     return contents.summary();
   }
 

@@ -24,7 +24,7 @@ import java.util.Map;
 record Manifest(
     int formatVersion, long creationTimeMillis, boolean wasSecured, Map<String, FileDigest> files) {
   private static final String FILE_NAME = "manifest.json";
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)

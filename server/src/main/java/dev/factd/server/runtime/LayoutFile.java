@@ -44,7 +44,7 @@ public final class LayoutFile {
   }
 
   /** Returns the layout that the file had at the start, or the default instance. */
-  ClusterLayout getLoadedLayout() {
+  public ClusterLayout getLoadedLayout() {
     return loadedLayout;
   }
 

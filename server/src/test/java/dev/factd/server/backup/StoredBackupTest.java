@@ -38,7 +38,8 @@ class StoredBackupTest {
   @Test
   void backupIsRestoredAndItsTokensIncrease(@TempDir Path directory) throws IOException {
     Restorer restorer =
-        new Restorer(directory, List.of(new NodeInfoConverter().convert("0=a:7400:7500")), null);
+        new Restorer(directory, List.of(new NodeInfoConverter().convert("0=a:7400:7500")), null)
+            .skipProbe();
 
     Restorer.Result result = restorer.restoreBackup(backup, creationTime.plus(1, ChronoUnit.HOURS));
 

@@ -50,13 +50,12 @@ class BackupFilesTest {
   private static final String COPY = findKey("copy", 1);
   private static final String TOP = findKey("top", 1);
   private static final List<String> KEYS = List.of(SOURCE, COPY, TOP);
-  // No test starts a node with these addresses.
-  private static final String NODES = LocalCluster.formatNodeAddresses(7400, 1);
 
   @TempDir private static Path backups;
   @TempDir private Path directory;
   @AutoClose private PortReservation ports;
   private Path backup;
+  private String nodes;
 
   @BeforeAll
   static void createBackups() throws Exception {
@@ -88,6 +87,7 @@ class BackupFilesTest {
   @BeforeEach
   void reservePorts() throws IOException {
     ports = PortReservation.reserveAny(1);
+    nodes = LocalCluster.formatNodeAddresses(ports.getBasePort(), 1);
   }
 
   @BeforeEach
@@ -171,7 +171,7 @@ class BackupFilesTest {
   void restoreKeepsAnExistingDataDirectory() throws IOException {
     Path file = Files.createDirectories(directory.resolve("data/node-0")).resolve("layout");
     Files.writeString(file, "existing");
-    assertThat(runRestore(backup, directory.resolve("data"), NODES).assertStatus(1).error())
+    assertThat(runRestore(backup, directory.resolve("data"), nodes).assertStatus(1).error())
         .contains("node-0 exists and is not an empty directory");
     assertThat(file).hasContent("existing");
   }
@@ -179,7 +179,7 @@ class BackupFilesTest {
   @ParameterizedTest
   @ValueSource(strings = {"--replicas=2", "--replicas=3"})
   void restoreWithAnInvalidOptionWritesNothing(String option) {
-    assertThat(runRestore(backup, directory.resolve("data"), NODES, option).assertStatus(2).error())
+    assertThat(runRestore(backup, directory.resolve("data"), nodes, option).assertStatus(2).error())
         .contains(option.substring(0, option.indexOf('=')));
     assertThat(directory.resolve("data")).doesNotExist();
   }
@@ -188,7 +188,7 @@ class BackupFilesTest {
   void restoreOfASecuredClusterStaysSecured() throws IOException {
     new BackupDirectory(backup).completeBackup(2, Instant.EPOCH, true);
     String clusterId =
-        runRestore(backup, directory.resolve("data"), NODES)
+        runRestore(backup, directory.resolve("data"), nodes)
             .assertStatus(0)
             .parseJson()
             .get("cluster_id")
@@ -203,7 +203,7 @@ class BackupFilesTest {
   @Test
   void restoreRefusesAClockThatIsBehindTheBackup() throws IOException {
     new BackupDirectory(backup).completeBackup(2, Instant.now().plus(Duration.ofDays(1)), false);
-    assertThat(runRestore(backup, directory.resolve("data"), NODES).assertStatus(1).error())
+    assertThat(runRestore(backup, directory.resolve("data"), nodes).assertStatus(1).error())
         .contains("is behind the backup");
   }
 
@@ -292,7 +292,7 @@ class BackupFilesTest {
   private void assertIsRefused(String expectedMessage) {
     assertThat(runFactd("backup", "verify", backup.toString()).assertStatus(1).error())
         .contains(expectedMessage);
-    assertThat(runRestore(backup, directory.resolve("data"), NODES).assertStatus(1).error())
+    assertThat(runRestore(backup, directory.resolve("data"), nodes).assertStatus(1).error())
         .contains(expectedMessage);
     assertThat(directory.resolve("data")).doesNotExist();
   }

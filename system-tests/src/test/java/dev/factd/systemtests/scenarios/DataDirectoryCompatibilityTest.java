@@ -89,6 +89,7 @@ class DataDirectoryCompatibilityTest {
           new NodeInfoConverter().convert(LocalCluster.formatNodeAddresses(ports.getBasePort(), 1));
       Restorer.Result result =
           new Restorer(directory, List.of(node), null)
+              .skipProbe()
               .restoreBackup(new BackupDirectory(fixture.resolve(BACKUP_DIRECTORY)), RESTORE_TIME);
       assertThat(result.backup().subscriptionNames()).containsExactlyInAnyOrderElementsOf(SECTIONS);
       try (LocalCluster cluster =
