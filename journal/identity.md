@@ -50,7 +50,7 @@ can restart without it. That is exactly the restart that demotion permits. A [la
 These rules replaced the planner's wait for lagging root voters with its heartbeat field, the extra query for a partly copied log, the
 separate case of all voters being empty, and the survivor list in the barrier and the layout controller. I had expected to
 delete more. The second round, the fences, the layout positions and the wait for a move's target all concern old disks, so they stay.
-Without the wait for lagging voters, a removed node that is wiped and started under its old id [counts as a lost disk](bugs/r5-wiped-removed-node.md).
+Without the wait for lagging voters, a removed node that is wiped and started under its old id counted as a lost disk, until [a later rule](bugs/r5-wiped-removed-node.md) closed that.
 
 ## Recovery epochs
 

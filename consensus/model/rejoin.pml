@@ -17,7 +17,6 @@
  *   DEMOTED      with FORCE: nodes 1 and 2 had demoted node 0 before that
  *   LEARNER      with DEMOTED: node 3 was a learner, and has been dropped too
  *   REMOVED      node 3 has replaced node 2 while node 0 was cut off; node 2 starts on an empty disk
- *   SENDER_BARRIER  with REMOVED: a rule that the product lacks; see journal/bugs/r5-wiped-removed-node.md
  *   TRUST        node 3 has replaced node 2 while node 0 lagged; node 2 has been opened again, and has
  *                copied one entry; any node may start with --trust-disk, and no disk is old
  *   LOST_MOVE    with TRUST: every disk is a copy from before that move
@@ -43,7 +42,7 @@
 #define IS_MAJORITY(set, all) ((all) == 0 || 2 * COUNT((set) & (all)) > COUNT(all))
 #define IS_QUORUM(set, entry) (IS_MAJORITY(set, voters[entry]) && IS_MAJORITY(set, outgoing[entry]))
 #define ALL_VOTERS(entry) (voters[entry] | outgoing[entry])
-#define IS_IN_EVERY_QUORUM(id) (!IS_QUORUM(ALL_NODES & ~BIT(id), last_entry[id]))
+#define INTERSECTS_MAJORITIES(set, all) (2 * COUNT((set) & (all)) >= COUNT(all))
 #define REMOVAL_ENTRY 3
 #define POSITION(entry) (entry_term[entry] * 16 + (entry))
 #define FOR_EACH_NODE for (other : 0 .. NODE_COUNT - 1)
@@ -57,8 +56,8 @@ byte newest_entry = 1, committed_entry = 1, restart_count;
 byte term[NODE_COUNT], last_entry[NODE_COUNT], lower_bound[NODE_COUNT];
 /* Sets of nodes. */
 byte leaders = 1, querying, damaged, dropped, knows_epoch, joined = FOUNDERS, without_layout;
-byte never_opened;
-byte node, other, chosen, best, responders, empty_nodes;
+byte never_opened, unadmitted;
+byte node, other, chosen, best, responders, empty_nodes, restored;
 
 inline append_entry(new_voters, old_voters) {
   newest_entry++;
@@ -169,6 +168,9 @@ inline damage_disk() {
      if
      :: chosen == 0 ->
         without_layout = without_layout | BIT(node);
+#ifdef REMOVED
+        unadmitted = unadmitted | BIT(node);
+#endif
         knows_epoch = knows_epoch & ~BIT(node)
      :: else
      fi
@@ -178,23 +180,12 @@ inline damage_disk() {
 
 inline receive_layout() {
   select (other : 0 .. NODE_COUNT - 1);
-#ifdef REMOVED
-  /* The voters that answer the sender's barrier. A layout with its removal makes a node exit. */
-  select (responders : 0 .. ALL_NODES);
-  responders = (responders & joined) | BIT(other);
-  for (chosen : 0 .. NODE_COUNT - 1) {
-    best = best | (HAS(responders, chosen) && HAS(prefix[last_entry[chosen]], REMOVAL_ENTRY))
-  }
-#endif
   if
 #ifdef NO_RUNNING_SENDER
   :: !HAS(without_layout, other) ->
 #elif defined(REMOVED)
-  :: HAS(joined, other) &&
-#ifdef SENDER_BARRIER
-     (IS_QUORUM(responders, last_entry[other]) || IS_IN_EVERY_QUORUM(other)) &&
-#endif
-     (node != 2 || !best) ->
+  /* A layout with its removal makes a node exit. */
+  :: HAS(joined, other) && (node != 2 || !HAS(prefix[last_entry[other]], REMOVAL_ENTRY)) ->
 #else
   :: HAS(joined, other) ->
 #endif
@@ -210,6 +201,7 @@ inline query_positions() {
   FOR_EACH_NODE {
     best = (HAS(responders, other) && POSITION(last_entry[other]) > POSITION(best)
             -> last_entry[other] : best);
+    restored = restored | (lower_bound[other] == 0 -> BIT(other) & responders & ~querying : 0);
     empty_nodes = empty_nodes | (term[other] == 0 -> BIT(other) : 0)
   }
   if
@@ -238,6 +230,11 @@ inline query_positions() {
          (FOUNDERS & ~responders & ~without_layout) == 0 ||
 #endif
          (FOUNDERS & ~responders) == 0)
+#endif
+#ifndef NO_ADMISSION_WAIT
+     && ((unadmitted & ALL_VOTERS(best)) == 0 ||
+         (INTERSECTS_MAJORITIES(restored, voters[best]) &&
+          INTERSECTS_MAJORITIES(restored, outgoing[best])))
 #endif
 #ifndef NO_EMPTY_MAJORITY_WAIT
      && !IS_MAJORITY(empty_nodes, voters[best])
@@ -320,7 +317,7 @@ active proctype run_group() {
     committed_entry = REMOVAL_ENTRY; last_entry[3] = REMOVAL_ENTRY; leaders = BIT(1);
     joined = ALL_NODES;
     restart_nodes(BIT(2));
-    last_entry[2] = 0; term[2] = 0; without_layout = BIT(2);
+    last_entry[2] = 0; term[2] = 0; without_layout = BIT(2); unadmitted = BIT(2);
     node = 0;
 #endif
 #ifdef TRUST
@@ -380,6 +377,7 @@ end:
          if
          :: !HAS(querying, other) && POSITION(last_entry[other]) >= POSITION(lower_bound[other]) ->
             lower_bound[other] = 0;
+            unadmitted = unadmitted & ~BIT(other);
             damaged = damaged & ~BIT(other)
          :: else
          fi
@@ -388,7 +386,7 @@ end:
        /* Every layout has the same epoch, so a node may as well get one at once. */
        joined = 0; without_layout = 0;
 #endif
-       node = 0; other = 0; chosen = 0; best = 0; responders = 0; empty_nodes = 0
+       node = 0; other = 0; chosen = 0; best = 0; responders = 0; empty_nodes = 0; restored = 0
      }
   od
 }

@@ -12,6 +12,8 @@ import java.util.List;
  * @param awaitsLearners whether voters that have all restarted also wait for demoted voters and
  *     other learners
  * @param removedNodes the nodes that have left the cluster, although a log may still list them
+ * @param awaitsAdmission whether another node has supplied these members to a new data directory.
+ *     They may predate the removal of this node.
  */
 public record CommittedMembers(
     Members members,
@@ -20,10 +22,11 @@ public record CommittedMembers(
     List<Integer> abandonedVoters,
     int replicaCount,
     boolean awaitsLearners,
-    List<Integer> removedNodes) {
+    List<Integer> removedNodes,
+    boolean awaitsAdmission) {
   public CommittedMembers(
       Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
-    this(members, position, targetVoters, List.of(), replicaCount, false, List.of());
+    this(members, position, targetVoters, List.of(), replicaCount, false, List.of(), false);
   }
 
   /** Replica counts are odd, so an even number of voters includes one that is being replaced. */

@@ -85,7 +85,8 @@ final class RejoinDriver implements Rejoin.Host {
             known.abandonedVoters(),
             known.replicaCount(),
             known.awaitsLearners(),
-            known.removedNodes())
+            known.removedNodes(),
+            known.awaitsAdmission())
         : known;
   }
 
@@ -150,6 +151,7 @@ final class RejoinDriver implements Rejoin.Host {
             .setIsEmpty(reply.isEmpty())
             .setIsRestored(reply.isRestored())
             .setIsLogOlder(reply.isLogOlder())
+            .setAwaitsAdmission(reply.awaitsAdmission())
             .addAllFencedNodes(reply.fencedNodes())
             .build());
   }
@@ -174,6 +176,7 @@ final class RejoinDriver implements Rejoin.Host {
                 reply.getIsEmpty(),
                 reply.getIsRestored(),
                 reply.getIsLogOlder(),
+                reply.getAwaitsAdmission(),
                 fencedNodes));
     publishState();
   }

@@ -14,6 +14,7 @@ import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.NodeStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -132,11 +133,31 @@ public final class Faults {
     boolean hasRejoined = nodeIds.stream().allMatch(this::isReady);
     while (!hasRejoined && System.nanoTime() < deadlineNanos) {
       Thread.sleep(POLL_INTERVAL);
+      nodeIds.forEach(this::admitDirectoryIfBlocked);
       hasRejoined = nodeIds.stream().allMatch(this::isReady);
     }
     run.getMeasurements()
         .nodeFaults
         .add(new Measurements.NodeFault(type, nodeIds, interval, hasRejoined, System.nanoTime()));
+  }
+
+  /** Acts as the operator if the restart of another voter has overlapped the loss of a disk. */
+  private synchronized void admitDirectoryIfBlocked(int nodeId) {
+    LocalNode node = run.getCluster().getNode(nodeId);
+    String reason =
+        "no current majority can admit the new data directories of nodes [" + nodeId + "]";
+    if (node.fetchStatus()
+        .filter(status -> status.getRoot().getRecoveryDetail().contains(reason))
+        .isPresent()) {
+      run.printProgress("admit the new data directory of node %d with --trust-disk", nodeId);
+      try {
+        // On a partly copied log, the flag would start a recovery epoch.
+        node.wipe();
+        node.restart("--trust-disk");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Throws when a node exits unexpectedly. Runs until the thread is interrupted. */

@@ -93,6 +93,18 @@ final class QueryRound {
     return reply != null && reply.isRestored();
   }
 
+  boolean hasUnadmittedReply(int senderId) {
+    PositionReply reply = replies.get(senderId);
+    return reply != null && reply.awaitsAdmission();
+  }
+
+  /** Returns whether each change of {@code membership} needs a voter that is restored. */
+  boolean hasRestoredVoterInEveryMajority(Membership membership) {
+    return membership.listVoterSets().stream()
+        .allMatch(
+            voters -> 2 * voters.stream().filter(this::hasRestoredReply).count() >= voters.size());
+  }
+
   /** Returns whether the replies suffice, provided that their senders fence {@code fencedNodes}. */
   boolean isSufficient(Membership membership, Set<Integer> fencedNodes) {
     return membership.listVoterSets().stream()

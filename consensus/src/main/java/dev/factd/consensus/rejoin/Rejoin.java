@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * voter with empty storage has lost its data, and a majority of such voters never forms a quorum.
  * Only voters that have run since the group was created go on without a silent one.
  *
+ * <p>A new data directory may have the id of a removed node, so it is no voter that has merely lost
+ * its disk. Until it is restored, it completes no round unless restored voters confirm the members.
+ *
  * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
  * the entries that replaced its old configuration. So a replica whose log is older than the members
  * that it was opened with reports those members and their position instead of its own.
@@ -208,6 +211,7 @@ public final class Rejoin {
         isEmpty,
         isRestored(),
         isLogOlder(),
+        awaitsAdmission(),
         Set.copyOf(fences.keySet()));
   }
 
@@ -537,6 +541,10 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
+    Wait admissionWait = findAdmissionWait();
+    if (admissionWait != null) {
+      return admissionWait;
+    }
     Wait survivorWait = findSurvivorWait();
     if (survivorWait != null) {
       return survivorWait;
@@ -556,6 +564,28 @@ public final class Rejoin {
           targets);
     }
     return null;
+  }
+
+  /**
+   * The lost directory and an old disk may have formed the majority that removed this node id. Only
+   * restored voters can rule that out. See journal/bugs/r5-wiped-removed-node.md.
+   */
+  private @Nullable Wait findAdmissionWait() {
+    Set<Integer> unadmittedIds = newestState.membership().listAllVoters();
+    unadmittedIds.removeIf(id -> id == nodeId ? !awaitsAdmission() : !round.hasUnadmittedReply(id));
+    if (unadmittedIds.isEmpty()
+        || round.hasRestoredVoterInEveryMajority(newestState.membership())) {
+      return null;
+    }
+    return new Wait(
+        "no current majority can admit the new data directories of nodes "
+            + unadmittedIds
+            + ", because other voters have restarted; if those ids were never removed or dropped, start the nodes with new directories once with --trust-disk; otherwise stop them",
+        Set.of());
+  }
+
+  private boolean awaitsAdmission() {
+    return knownMembers.awaitsAdmission() && !isRestored();
   }
 
   /**

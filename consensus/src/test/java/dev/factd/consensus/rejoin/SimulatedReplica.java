@@ -149,6 +149,7 @@ final class SimulatedReplica implements Rejoin.Host {
         reply.isEmpty(),
         reply.isRestored() || defect == Defect.COUNTS_UNRESTORED_REPLIES,
         reply.isLogOlder(),
+        reply.awaitsAdmission(),
         reply.fencedNodes());
   }
 

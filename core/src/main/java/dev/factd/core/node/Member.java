@@ -65,6 +65,7 @@ final class Member implements ShardHost, RootListener {
   private final Environment environment;
   private final FailureDetector failureDetector;
   private final VoterStatus voterStatus;
+  private final DirectoryAdmission admission;
   private final CoalescedTask announcement;
   private final List<Integer> shardsWithNewLeader = new ArrayList<>();
   private volatile ClusterLayout layout;
@@ -81,7 +82,10 @@ final class Member implements ShardHost, RootListener {
     this.loop = environment.getNodeLoop();
     ClusterLayout savedLayout = environment.getSavedLayout();
     this.layout =
-        savedLayout.getGeneration() > 0 ? savedLayout : InitialLayout.createLayout(config);
+        savedLayout.getGeneration() > 0
+            ? savedLayout.toBuilder().clearAwaitsAdmission().build()
+            : InitialLayout.createLayout(config);
+    this.admission = new DirectoryAdmission(config, savedLayout);
     this.layoutExchange = new LayoutExchange(config, environment);
     this.shardMap = Layouts.getShardMap(layout);
     this.router = new MessageRouter(this, environment);
@@ -187,6 +191,10 @@ final class Member implements ShardHost, RootListener {
     environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
     calls.tick(getBarrier().isHealthy(), getBarrier().getPacing().getReadTimeoutNanos());
+    if (admission.isPending() && root.isCaughtUp()) {
+      admission.complete();
+      environment.updateLayout(layout);
+    }
     // An old disk replays old layouts, so replicas open only after a barrier. A layout that is
     // still older than the saved one is from another history, and must not delete replicas.
     if (!hasOpenedShards
@@ -238,7 +246,7 @@ final class Member implements ShardHost, RootListener {
     } else {
       openRootIfPermitted();
     }
-    environment.updateLayout(next);
+    environment.updateLayout(admission.markLayout(next));
   }
 
   /** Runs {@code task} on the node loop, after the tasks that the shard loops have now. */
@@ -255,7 +263,11 @@ final class Member implements ShardHost, RootListener {
 
   void openRootIfPermitted() {
     if (!isRemoved && !root.isOpen() && layoutExchange.mayOpenRoot(layout)) {
-      root.open(environment, layout, config.survivorIds(), config.acceptedLossShards());
+      root.open(
+          environment,
+          admission.markLayout(layout),
+          config.survivorIds(),
+          config.acceptedLossShards());
     }
   }
 
@@ -277,6 +289,9 @@ final class Member implements ShardHost, RootListener {
     boolean isNewer =
         received.getGeneration() > layout.getGeneration() || !Layouts.isCommitted(layout);
     if (isNewer && (!hasOpenedShards || Layouts.isFormerNode(received, config.nodeId()))) {
+      if (!root.isOpen()) {
+        admission.require();
+      }
       adoptLayout(received);
     }
   }

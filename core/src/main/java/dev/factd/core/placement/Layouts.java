@@ -51,7 +51,8 @@ public final class Layouts {
         placement.getAbandonedList(),
         replicaCount,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Returns whether a root log has committed {@code layout}, which no node then merely assumes. */

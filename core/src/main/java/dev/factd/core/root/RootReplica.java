@@ -141,7 +141,8 @@ public final class RootReplica implements StateMachine {
             ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()),
             // No shard serves without a barrier, so only this group must rule out a recovery.
             true,
-            layout.getRemovedNodesList());
+            layout.getRemovedNodesList(),
+            layout.getAwaitsAdmission());
     group =
         environment
             .getConsensusFactory()

@@ -144,9 +144,7 @@ public final class FaultInjector {
     scheduler.schedule(drawDurationNanos(), () -> startNode(nodeId));
   }
 
-  /**
-   * Does what the status tells an operator to do if all nodes beside an empty one have restarted.
-   */
+  /** Does what the status tells an operator to do if voters beside an empty node have restarted. */
   private void admitEmptyNodes() {
     for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
       if (node.getProcess().isRunning() && !node.hasCaughtUp()) {
@@ -155,10 +153,7 @@ public final class FaultInjector {
                 .getStatus()
                 .thenAccept(
                     status -> {
-                      if (status
-                          .getRoot()
-                          .getRecoveryDetail()
-                          .contains("this data directory is new")) {
+                      if (needsOperator(node.getNodeId(), status.getRoot().getRecoveryDetail())) {
                         scheduler.schedule(
                             0,
                             () -> {
@@ -170,6 +165,12 @@ public final class FaultInjector {
       }
     }
     scheduler.schedule(SECOND, this::admitEmptyNodes);
+  }
+
+  private boolean needsOperator(int nodeId, String recoveryDetail) {
+    return recoveryDetail.contains("this data directory is new")
+        || (recoveryDetail.contains("no current majority can admit")
+            && consensus.getSavedLayout(nodeId).getAwaitsAdmission());
   }
 
   private void restartCluster() {

@@ -264,7 +264,8 @@ public final class SimulatedConsensus {
     if (quarantinedAddresses.contains(new Address(nodeId, groupId))) {
       Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
       ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
-      PositionReply reply = new PositionReply(query.id(), state, true, false, false, Set.of());
+      PositionReply reply =
+          new PositionReply(query.id(), state, true, false, false, false, Set.of());
       sendMessage(nodeId, queryingId, groupId, sender -> sender.rejoin.onReply(nodeId, reply));
     }
   }

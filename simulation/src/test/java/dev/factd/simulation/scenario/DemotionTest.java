@@ -433,21 +433,21 @@ class DemotionTest {
 
   /** Node 0 cannot tell this from a partition during which the others have removed node 2. */
   @SeededTest
-  void wipedNodeRejoinsWhileAnotherRestarts(long seed) {
+  void wipedNodeWaitsForAnOperatorWhileAnotherRestarts(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List.of(0, 1, 2).forEach(context::waitUntilReady);
       long version = putRate(context);
       context.cluster.crashNode(1);
       context.restartWithDisk(2, new Disk());
 
-      startAndWaitUntilReady(context, 0, 1, 2);
+      assertOnlyFlagAdmitsNodeTwo(context);
 
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
   }
 
   @Test
-  void wipedNodeRejoinsAfterALongOutageOfTwoNodes() {
+  void wipedNodeWaitsForAnOperatorAfterALongOutageOfTwoNodes() {
     try (TestCluster context = new TestCluster(1)) {
       List.of(0, 1, 2).forEach(context::waitUntilReady);
       long version = putRate(context);
@@ -456,10 +456,35 @@ class DemotionTest {
       context.runFor(40_000);
       context.cluster.getConsensus().replaceDisk(2, new Disk());
 
+      assertOnlyFlagAdmitsNodeTwo(context);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+    }
+  }
+
+  @SeededTest
+  void admittedDirectoryNeedsNoOperatorAfterARestartOfAllNodes(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      long version = putRate(context);
+      context.restartWithDisk(2, new Disk());
+      context.waitUntilReady(2);
+      List.of(0, 1, 2).forEach(context.cluster::crashNode);
+
       startAndWaitUntilReady(context, 0, 1, 2);
 
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
+  }
+
+  private static void assertOnlyFlagAdmitsNodeTwo(TestCluster context) {
+    List.of(1, 2).forEach(context.cluster::startNode);
+    context.runFor(15_000);
+    assertThat(getStatus(context, 2).getRoot().getRecoveryDetail())
+        .contains("the new data directories of nodes [2]", "--trust-disk");
+    context.cluster.crashNode(2);
+    context.cluster.startNode(2, true);
+    startAndWaitUntilReady(context, 0, 1, 2);
   }
 
   /** Returns the version of a write that followed the demotion of node 2. */

@@ -1,10 +1,8 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -15,14 +13,11 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during and after the replacement of a voter. */
 class VoterChangeTest {
@@ -118,29 +113,42 @@ class VoterChangeTest {
   }
 
   /** Node 0 misses the whole replacement, and node 1 forgets it. */
-  @Test
-  @ExpectedToFail(
-      value = "a node that was cut off admits a removed node as a voter that has lost its disk",
-      withExceptions = OpenBugException.class)
-  void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode() {
-    // It is not closed, because the former voters could then break the invariants of the
-    // simulation.
-    TestCluster context = TestCluster.startWithSpareNode(1, 3);
-    SimulatedConsensus consensus = context.cluster.getConsensus();
-    List.of(0, 1, 2).forEach(context::waitUntilReady);
-    Disk oldDisk = consensus.copyDisk(1);
-    context.network.dropMessages(matchNode(0));
-    replaceNode(context, 2);
-    context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
-    context.runFor(5_000);
+  @SeededTest
+  void nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode(long seed) {
+    try (TestCluster context = TestCluster.startWithSpareNode(seed, 3)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      List.of(0, 1, 2).forEach(context::waitUntilReady);
+      Disk oldDisk = consensus.copyDisk(1);
+      context.network.dropMessages(matchNode(0));
+      replaceNode(context, 2);
+      context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
+      context.runFor(5_000);
+      WriteRequest write = context.createWrite(Writer.createPut("rate", 1));
+      long version = context.callWithRetries(api -> api.write(write)).getVersion();
 
-    context.network.dropMessages(matchNode(3));
-    context.restartWithDisk(1, oldDisk);
-    context.restartWithDisk(2, new Disk());
-    boolean isAdmitted =
-        context.scheduler.runUntil(() -> context.getReplica(2, ROOT_GROUP) != null, 10 * SECOND);
+      context.network.dropMessages(matchNode(3));
+      context.restartWithDisk(1, oldDisk);
+      context.restartWithDisk(2, new Disk());
+      assertNodeTwoIsNotAdmitted(context);
+      // The directory now has the layout of node 0, and must still count as new.
+      context.restartWithDisk(2, consensus.copyDisk(2));
+      assertNodeTwoIsNotAdmitted(context);
 
-    assertBugIsFixed(() -> assertThat(isAdmitted).isFalse());
+      context.healNetwork();
+      List.of(0, 1, 3).forEach(context::waitUntilReady);
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+      assertThat(context.cluster.getNode(2).getProcess().isRunning()).isFalse();
+    }
+  }
+
+  private static void assertNodeTwoIsNotAdmitted(TestCluster context) {
+    context.runFor(10_000);
+    assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(context.getReplica(nodeId, ROOT_GROUP).describeRecovery())
+          .contains("no current majority can admit the new data directories of nodes [2]");
+    }
+    assertThat(context.waitFor(context.getApi(0).getStatus()).getIsReady()).isFalse();
   }
 
   private static void replaceNode(TestCluster context, int nodeId) {
