@@ -3,10 +3,12 @@ package dev.factd.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.NodeManager;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.raft.jraft.RaftNode;
 import dev.factd.raft.rpc.GroupChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,6 +75,7 @@ final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Map<Integer, String> addresses = new HashMap<>();
   private final Map<Integer, Running> nodes = new ConcurrentSkipListMap<>();
+  private final Set<Integer> movedNodeIds = new HashSet<>();
   private final Random random = new Random(1);
 
   TestCluster(Path directory, int voterCount) {
@@ -152,6 +155,23 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Gives {@code nodeId} a new address and an empty disk. The caller stops the returned node. */
+  Running moveToNewHost(int nodeId) {
+    Running previous = nodes.remove(nodeId);
+    // SOFAJRaft refuses a second node with the same group and id in one process.
+    NodeManager.getInstance().getAllNodes().stream()
+        .filter(node -> node.getNodeId().equals(new RaftNode(groupId, nodeId).getNodeId()))
+        .forEach(NodeManager.getInstance()::remove);
+    movedNodeIds.add(nodeId);
+    addresses.put(nodeId, "127.0.0.1:" + findFreePort());
+    nodes.values().forEach(running -> running.node.transport.setPeerAddresses(addresses));
+    return previous;
+  }
+
+  String getAddress(int nodeId) {
+    return addresses.get(nodeId);
+  }
+
   Running getNode(int nodeId) {
     return nodes.get(nodeId);
   }
@@ -161,7 +181,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   Path getDataDirectory(int nodeId) {
-    return directory.resolve("node-" + nodeId);
+    return directory.resolve((movedNodeIds.contains(nodeId) ? "moved-" : "node-") + nodeId);
   }
 
   Path getSavedDirectory(int nodeId) {
