@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Raft log store](raft-log-store.md)
 - [Rejoin with an old or empty disk](rejoin.md)
 - [Demotion, empty storage and recovery epochs](identity.md)
+- [Incarnations](incarnations.md)
 - [Failover](failover.md)
 - [Membership and placement](placement.md)
 - [Sharding](sharding.md)
