@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import dev.factd.consensus.Quorum;
 import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.VoterReplies.Target;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Runs barrier rounds for the requests that wait. A round completes when the evidence table has
@@ -77,6 +79,9 @@ public final class Barrier {
   private long timedRound;
   private long timedStartNanos;
 
+  private LongSupplier fenceCounter = () -> 0;
+  private long fenceCount;
+
   private boolean isRoundNeeded;
   private volatile boolean isHealthy;
 
@@ -129,6 +134,11 @@ public final class Barrier {
         });
   }
 
+  /** {@code counter} is {@link Environment#getFenceCount}. */
+  void setFenceCounter(LongSupplier counter) {
+    fenceCounter = counter;
+  }
+
   void setRelayId(int relayId) {
     this.relayId = relayId;
   }
@@ -153,6 +163,7 @@ public final class Barrier {
   }
 
   private void startRound() {
+    discardRoundsAfterFence();
     isRoundNeeded = false;
     startedNanos = loop.getNanoTime();
     if (completedRound == startedRound) {
@@ -219,7 +230,17 @@ public final class Barrier {
     startRoundIfDue();
   }
 
+  /** A replaced process may have replied before another reply reported its successor. */
+  private void discardRoundsAfterFence() {
+    long currentCount = fenceCounter.getAsLong();
+    if (currentCount != fenceCount) {
+      fenceCount = currentCount;
+      discardStartedRounds();
+    }
+  }
+
   private void completeWaiters() {
+    discardRoundsAfterFence();
     Target target = replies.getTarget();
     if (target.round() > majorityRound) {
       addTarget(target);

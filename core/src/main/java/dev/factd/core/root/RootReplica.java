@@ -124,6 +124,7 @@ public final class RootReplica implements StateMachine {
     survivorIds = survivors;
     members = Layouts.getRootMembers(layout);
     feed.updateVoters(0, members.voters());
+    barrier.setFenceCounter(environment::getFenceCount);
     // A survivor that this layout lacks may have the most recent log.
     Set<Integer> learners = new HashSet<>(members.learners());
     survivors.stream().filter(id -> !members.voters().contains(id)).forEach(learners::add);
