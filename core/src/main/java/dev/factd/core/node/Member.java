@@ -289,7 +289,7 @@ final class Member implements ShardHost, RootListener {
     boolean isNewer =
         received.getGeneration() > layout.getGeneration() || !Layouts.isCommitted(layout);
     if (isNewer && (!hasOpenedShards || Layouts.isFormerNode(received, config.nodeId()))) {
-      if (!root.isOpen()) {
+      if (!root.isOpen() && !Layouts.isCommitted(layout)) {
         admission.require();
       }
       adoptLayout(received);
