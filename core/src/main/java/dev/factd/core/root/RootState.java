@@ -78,6 +78,7 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
+    checkIsKnown(revision, entry);
     termHistory = termHistory.withRevision(revision, entry.getTermId());
     isFormatOne = entry.getFormatVersion() == 0;
     isBeforeFormatThree = entry.getFormatVersion() < 3;
@@ -118,6 +119,22 @@ final class RootState {
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
     return new Applied(changedHashes, responses);
+  }
+
+  /** A node that skipped a change would answer VALID for the facts that the change makes stale. */
+  private static void checkIsKnown(long revision, RootEntry entry) {
+    boolean isKnown = entry.getFormatVersion() <= FORMAT_VERSION;
+    for (LoggedWrite write : entry.getWritesList()) {
+      for (Change change : write.getRequest().getChangesList()) {
+        isKnown &= change.getChangeCase() != Change.ChangeCase.CHANGE_NOT_SET;
+      }
+    }
+    if (!isKnown) {
+      throw new IllegalStateException(
+          "the root entry of revision "
+              + revision
+              + " has an unknown change or format; run a newer factd");
+    }
   }
 
   /**

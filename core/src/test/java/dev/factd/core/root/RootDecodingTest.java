@@ -107,6 +107,9 @@ class RootDecodingTest {
       state.applyEntry(revision, RootEntry.parseFrom(payload));
     } catch (InvalidProtocolBufferException _) {
       return;
+    } catch (IllegalStateException e) {
+      assertThat(e).hasMessageContaining("unknown change or format");
+      assertThat(state.table.getRevision()).isLessThan(revision);
     }
 
     RootSnapshot.Contents contents =
@@ -114,6 +117,19 @@ class RootDecodingTest {
 
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
       assertThat(contents.rows().records[kind].getSize()).isEqualTo(state.table.getRowCount(kind));
+    }
+  }
+
+  @Example
+  void unknownChangeOrFormatIsNotSkipped() {
+    RootEntry.Builder unknownChange = RootEntry.newBuilder();
+    unknownChange.addWritesBuilder().getRequestBuilder().setId(createId(1)).addChangesBuilder();
+    RootEntry newerFormat =
+        RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION + 1).build();
+
+    for (RootEntry entry : List.of(unknownChange.build(), newerFormat)) {
+      assertThatThrownBy(() -> new RootState(new EvidenceTable()).applyEntry(1, entry))
+          .hasMessageContaining("run a newer factd");
     }
   }
 
