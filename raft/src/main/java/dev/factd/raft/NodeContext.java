@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
 /**
@@ -22,6 +23,7 @@ record NodeContext(
     int nodeId,
     Path dataDirectory,
     PeerTransport transport,
+    IntPredicate isNodeIgnored,
     RaftSettings settings,
     SnapshotThrottle snapshotThrottle,
     Semaphore chunkPermits,
@@ -50,6 +52,7 @@ record NodeContext(
         nodeId,
         dataDirectory,
         transport,
+        isNodeIgnored,
         settings.withOverride(override),
         snapshotThrottle,
         chunkPermits,

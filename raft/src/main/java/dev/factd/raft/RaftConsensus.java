@@ -36,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +57,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
   private final NodeContext context;
   private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
   private final Set<Integer> quarantinedGroupIds = ConcurrentHashMap.newKeySet();
-  private volatile Set<Integer> ignoredNodeIds = Set.of();
+  private volatile IntPredicate isNodeIgnored = _ -> false;
 
   // Guarded by this.
   private final Set<Integer> newGroupIds = new HashSet<>();
@@ -84,6 +85,7 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
             nodeId,
             dataDirectory,
             transport,
+            peerId -> isNodeIgnored.test(peerId),
             settings,
             new ThroughputSnapshotThrottle(
                 settings.snapshotBytesPerSecond(), THROTTLE_PERIODS_PER_SECOND),
@@ -221,9 +223,9 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     return context.entryLossExpiryNanos().get() - System.nanoTime() > 0;
   }
 
-  /** Drops all later messages from these nodes, which are no longer members of any group. */
-  public void setIgnoredNodeIds(Set<Integer> nodeIds) {
-    ignoredNodeIds = Set.copyOf(nodeIds);
+  /** Drops all later messages from and to the nodes whose ids match {@code condition}. */
+  public void ignoreNodes(IntPredicate condition) {
+    isNodeIgnored = condition;
   }
 
   /**
@@ -253,11 +255,11 @@ public final class RaftConsensus implements ConsensusFactory, AutoCloseable {
     try {
       Frame frame = Frame.decode(payload);
       RaftGroup group = groups.get(frame.groupId());
-      if (ignoredNodeIds.contains(senderId)
-          || (group != null && group.deliverFrame(senderId, frame))) {
+      if (isNodeIgnored.test(senderId) || (group != null && group.deliverFrame(senderId, frame))) {
         return;
       }
-      GroupChannel channel = new GroupChannel(frame.groupId(), context.transport(), Runnable::run);
+      GroupChannel channel =
+          new GroupChannel(frame.groupId(), context.transport(), isNodeIgnored, Runnable::run);
       if (frame.message() instanceof AppendEntriesRequest || frame.message() instanceof CallQuery) {
         // A restarted node connects before it opens its groups. Without a response, a leader's
         // probe would delay the replica's catch-up by its whole timeout.

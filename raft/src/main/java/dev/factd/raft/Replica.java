@@ -28,6 +28,7 @@ import dev.factd.raft.rpc.TransportNodeOptions;
 import dev.factd.raft.storage.Disk;
 import dev.factd.raft.storage.FileSnapshotStorage;
 import dev.factd.raft.storage.GroupStorage;
+import dev.factd.raft.storage.SupersededFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,9 @@ final class Replica {
             definition.groupId(),
             settings.getSegmentBytes(),
             isReplaceable(context, definition));
-    channel = new GroupChannel(definition.groupId(), context.transport(), thread);
+    channel =
+        new GroupChannel(
+            definition.groupId(), context.transport(), context.isNodeIgnored(), thread);
     node = new RaftNode(definition.groupId(), context.nodeId());
     delivery = new Delivery(definition, thread, settings.heapBytes());
     leadership = new Leadership(context.nodeId(), node, channel, delivery, thread);
@@ -96,7 +99,16 @@ final class Replica {
     SnapshotTransfers transfers =
         new SnapshotTransfers(context, node, storage.snapshots(), thread, this::replaceSnapshot);
     compactor = new LogCompactor(context.nodeId(), node, channel, storage.snapshots());
-    requests = new RequestHandler(node, channel, rejoin, elections, transfers, compactor);
+    requests =
+        new RequestHandler(
+            node,
+            channel,
+            rejoin,
+            elections,
+            transfers,
+            compactor,
+            new SupersededFiles(
+                context.dataDirectory(), definition.groupId(), storage.snapshots()));
   }
 
   /** Returns whether a damaged replica can be rebuilt from another voter, or may start empty. */
@@ -184,7 +196,8 @@ final class Replica {
     Runnable handler = () -> handleFrame(senderId, frame);
     return switch (frame.message()) {
       case AppendEntriesRequest request ->
-          node.tryRunAsFollower(request.getTerm(), request.getPrevLogIndex(), handler);
+          request.getTerm() == requests.getAcceptedTerm()
+              && node.tryRunAsFollower(request.getTerm(), request.getPrevLogIndex(), handler);
       case CommitNotice notice ->
           node.tryRunAsFollower(notice.getTerm(), notice.getIndex(), handler);
       // The response to a follower that lags would make the leader read its log.

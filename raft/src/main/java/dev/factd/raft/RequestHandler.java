@@ -19,6 +19,9 @@ import dev.factd.raft.proto.ReplicaProtos.Reply;
 import dev.factd.raft.rpc.Frame;
 import dev.factd.raft.rpc.GroupChannel;
 import dev.factd.raft.rpc.Responder;
+import dev.factd.raft.storage.SupersededFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ final class RequestHandler {
   private final ElectionTrigger elections;
   private final SnapshotTransfers transfers;
   private final LogCompactor compactor;
+  private final SupersededFiles supersededFiles;
   private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
 
   private long unappliedBytes;
@@ -52,13 +56,15 @@ final class RequestHandler {
       RejoinDriver rejoin,
       ElectionTrigger elections,
       SnapshotTransfers transfers,
-      LogCompactor compactor) {
+      LogCompactor compactor,
+      SupersededFiles supersededFiles) {
     this.node = node;
     this.channel = channel;
     this.rejoin = rejoin;
     this.elections = elections;
     this.transfers = transfers;
     this.compactor = compactor;
+    this.supersededFiles = supersededFiles;
   }
 
   /** Returns the highest term of an admitted leader. Any thread may call it. */
@@ -105,11 +111,29 @@ final class RequestHandler {
     if (!rejoin.admitLeader(senderId, term, commitIndex)) {
       return false;
     }
+    if (term > acceptedTerm) {
+      saveFilesIfSuperseded(term);
+    }
     if (term >= acceptedTerm) {
       acceptedTerm = term;
       elections.onLeaderContact(senderId);
     }
     return true;
+  }
+
+  /** The leader of a recovery, unlike any other, may overwrite committed entries. */
+  private void saveFilesIfSuperseded(long leaderTerm) {
+    if (!RecoveryEpoch.isBetween(acceptedTerm, leaderTerm)) {
+      return;
+    }
+    LogPosition lastEntry = node.readState().lastEntry();
+    if (lastEntry.index() > 0 && RecoveryEpoch.isBetween(lastEntry.term(), leaderTerm)) {
+      try {
+        supersededFiles.saveCopy(lastEntry);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot copy the log to orphaned/ before a recovery", e);
+      }
+    }
   }
 
   private void handleAppend(int senderId, AppendEntriesRequest request, Responder responder) {

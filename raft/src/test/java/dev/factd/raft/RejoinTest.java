@@ -9,8 +9,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -183,6 +187,41 @@ class RejoinTest {
 
       cluster.waitForConvergence();
       assertThat(cluster.getLeaderTerm(cluster.waitForLeader())).isGreaterThan(CLOCK_MICROS);
+      assertOrphanedCopyHasValues(cluster, 3, 40);
+    }
+  }
+
+  /** Forces the node to continue alone from its copy in orphaned/. */
+  private static void assertOrphanedCopyHasValues(TestCluster cluster, int nodeId, int valueCount)
+      throws IOException {
+    cluster.crashNodes(0, 1, 2, 3);
+    File[] copies = cluster.getDataDirectory(nodeId).resolve("orphaned").toFile().listFiles();
+    assertThat(copies).hasSize(1);
+    FileUtils.deleteDirectory(cluster.getGroupDirectory(nodeId).toFile());
+    Files.move(copies[0].toPath(), cluster.getGroupDirectory(nodeId));
+    cluster.settings =
+        cluster.settings.withOverride(new RecoveryOverride(false, Set.of(nodeId), CLOCK_MICROS));
+    cluster.startNodes(nodeId);
+    await().until(() -> cluster.getState(nodeId).getValues().size() == valueCount);
+  }
+
+  @Test
+  void ignoredNodesDoNotAdoptTheTermOfARecovery() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(1, 100);
+      cluster.moveLeadership(1);
+      cluster.waitForConvergence();
+      TestNode node = cluster.getNode(0).node();
+      cluster.getNode(0).group().close();
+      node.consensus.ignoreNodes(nodeId -> nodeId != 0);
+      node.consensus.forceMembersAtOpen(cluster.groupId, Set.of(0));
+
+      cluster.openGroup(0, node);
+
+      await().until(() -> RecoveryEpoch.isBetween(0, cluster.getNode(0).group().getVotingTerm()));
+      assertRemainsTrue(
+          () -> !RecoveryEpoch.isBetween(0, cluster.getNode(1).group().getVotingTerm()));
     }
   }
 

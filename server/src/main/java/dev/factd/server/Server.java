@@ -20,6 +20,8 @@ import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.grpc.RelayInterceptor;
 import dev.factd.server.http.HttpConfig;
 import dev.factd.server.http.HttpGateway;
+import dev.factd.server.recovery.EpochAnnouncer;
+import dev.factd.server.recovery.ForcedMembersCheck;
 import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.runtime.FatalErrors;
@@ -78,8 +80,12 @@ final class Server {
             : new NodeCredentials(options.securityDirectory, options.nodeId);
   }
 
-  /** Blocks until the node is removed from its cluster. If this throws, the process must exit. */
-  void run() throws IOException, GeneralSecurityException, InterruptedException {
+  /**
+   * Blocks until the node is no longer a member. If this throws, the process must exit.
+   *
+   * @return the exit status
+   */
+  int run() throws IOException, GeneralSecurityException, InterruptedException {
     try (DataDirectory directory =
         DataDirectory.open(options.dataDirectory, options.nodeId, options.clusterId)) {
       if (credentials != null) {
@@ -99,6 +105,8 @@ final class Server {
           PendingRestore.completeRestore(directory.getPath(), restoreTransport, Instant.now());
         }
       }
+      LayoutFile layoutFile = new LayoutFile(directory.getPath());
+      checkForcedMembers(layoutFile.getLoadedLayout());
       PeerTransport transport = createTransport(loops);
       RaftConsensus consensus =
           new RaftConsensus(
@@ -107,10 +115,13 @@ final class Server {
               transport,
               createRaftSettings(directory.getPath(), transport),
               FatalErrors::haltProcess);
-      Node node = startNode(directory, loops, transport, consensus);
+      Node node = startNode(directory, layoutFile, loops, transport, consensus);
       PendingRestore.answerProposals(transport, node::getRestoreRevision);
       startClientInterfaces(node, directory, transport);
       recoveryMarker.recordStart();
+      if (!options.formatRecoveryFlag().isEmpty()) {
+        EpochAnnouncer.announceWhenStable(node);
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(node), "handover"));
       LOG.info(
           "Node {} of cluster {} listens on {}, {} TLS and tokens; clients: {}, peers: {}, HTTP port: {}",
@@ -123,24 +134,52 @@ final class Server {
           options.httpPort == null ? "none" : options.httpPort);
       removal.await();
       consensus.close(); // Waits until the replicas are deleted.
-      LOG.info("Node {} is no longer a member of its cluster, and stops", options.nodeId);
+      return reportDeparture(layoutFile.finishWrites());
     }
   }
 
+  private void checkForcedMembers(ClusterLayout savedLayout) throws IOException {
+    NodeConfig config = options.createNodeConfig();
+    if (!config.survivorIds().isEmpty()) {
+      ForcedMembersCheck.checkSurvivors(
+          options.nodeId,
+          config.survivorIds(),
+          Layouts.isCommitted(savedLayout)
+              ? savedLayout
+              : ClusterLayout.newBuilder().addAllNodes(config.initialNodes()).build());
+    }
+  }
+
+  private int reportDeparture(ClusterLayout layout) {
+    if (!layout.getLostNodesList().contains(options.nodeId)) {
+      LOG.info("Node {} is no longer a member of its cluster, and stops", options.nodeId);
+      return 0;
+    }
+    LOG.error(
+        "Node {} is no longer a member of its cluster, because --force-members has dropped it. {} may have acknowledged writes that the cluster has lost. To use this machine again, add it with a new id and an empty data directory",
+        options.nodeId,
+        options.dataDirectory);
+    return DROPPED_EXIT_STATUS;
+  }
+
   private Node startNode(
-      DataDirectory directory, EventLoops loops, PeerTransport transport, RaftConsensus consensus)
+      DataDirectory directory,
+      LayoutFile layoutFile,
+      EventLoops loops,
+      PeerTransport transport,
+      RaftConsensus consensus)
       throws IOException {
+    NodeConfig config = options.createNodeConfig();
     ServerEnvironment environment =
         new ServerEnvironment(
             loops,
             transport,
             consensus,
-            new LayoutFile(directory.getPath()),
+            layoutFile,
+            config.survivorIds(),
             directory.getScratchDirectory(),
             options.relayFanout,
             removal::countDown);
-    NodeConfig config = options.createNodeConfig();
-    checkSurvivorsAreMembers(config.survivorIds(), environment.getSavedLayout());
     logFoundingWarning(config, environment.getSavedLayout());
     Node node = new Node(config, environment);
     transport.getClusterUid().learnValue(environment.getSavedLayout().getClusterUid());
@@ -152,18 +191,6 @@ final class Server {
     node.start();
     environment.deliverMessagesTo(node);
     return node;
-  }
-
-  /** A recovery waits for each listed node, and a node ignores the replies of former members. */
-  private static void checkSurvivorsAreMembers(Set<Integer> survivorIds, ClusterLayout layout)
-      throws IOException {
-    List<Integer> formerIds =
-        survivorIds.stream().filter(id -> Layouts.isFormerNode(layout, id)).sorted().toList();
-    if (!formerIds.isEmpty()) {
-      throw new IOException(
-          "--force-members lists the nodes %s, which were removed or dropped and cannot return. List only nodes from %s; a shard's files on a former node can be copied to one of them for --accept-loss"
-              .formatted(formerIds, Layouts.listNodeIds(layout)));
-    }
   }
 
   private void logFoundingWarning(NodeConfig config, ClusterLayout savedLayout) {

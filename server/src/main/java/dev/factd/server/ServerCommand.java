@@ -2,6 +2,7 @@ package dev.factd.server;
 
 import dev.factd.server.config.ConfigurationDefaults;
 import dev.factd.server.config.ServerOptions;
+import dev.factd.server.recovery.RecoveryRefusedException;
 import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.HeapTarget;
@@ -13,6 +14,7 @@ import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -51,13 +53,12 @@ public final class ServerCommand implements Callable<Integer> {
     SLF4JBridgeHandler.install();
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.haltProcess(error));
     try {
-      new Server(options).run();
-      return 0;
+      return new Server(options).run();
     } catch (IOException | GeneralSecurityException e) {
       // The message of a FileSystemException may be only a path.
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
       spec.commandLine().getErr().println("Cannot start node " + options.nodeId + ": " + cause);
-      return 1;
+      return e instanceof RecoveryRefusedException ? ExitCode.USAGE : ExitCode.SOFTWARE;
     } finally {
       NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
     }

@@ -181,14 +181,14 @@ final class RecoveryPhase {
     convergence.waitUntilReady();
     addReplacements();
     convergence.waitForPlacement();
-    if (acceptedLossShards.isEmpty()) {
-      convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutNotice);
-    } else {
-      workload.resynchronizeSubscribers();
+    workload.stopSubscribers();
+    new Resynchronization(transport, convergence, workload).run();
+    if (!acceptedLossShards.isEmpty()) {
       importDefinitions();
-      // A commit before the new subscription has no notice.
-      convergence.waitForState(checker.getExpectedState(), List::of);
     }
+    convergence.waitForCalls();
+    // A commit before the new subscription has no notice.
+    convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutCommit);
   }
 
   private boolean becomesReady() {

@@ -1,20 +1,16 @@
 package dev.factd.simulation;
 
 import static dev.factd.simulation.runtime.Invariant.CLUSTER_CONVERGES;
-import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
 import static dev.factd.simulation.runtime.Invariant.RECOVERY_REUSES_NO_NUMBER;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.StateMachine;
-import dev.factd.core.api.RequestException;
 import dev.factd.core.backup.InconsistentBackupException;
 import dev.factd.core.node.Node;
 import dev.factd.protocol.ChangeMembershipRequest;
-import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -32,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -80,8 +75,7 @@ final class RestorePhase {
       load.startLookups();
       checkRetryIsRefused(load.getLastRequest());
       load.checkRecoveredEvidence();
-      checkSubscriptionIsRefused();
-      workload.resynchronizeSubscribers();
+      new Resynchronization(transport, convergence, workload).run();
       load.sendWritesFor(scheduler.drawBoolean(0.5) ? 0 : SECOND);
       load.stopLookups();
       convergence.waitForCalls();
@@ -193,31 +187,5 @@ final class RestorePhase {
                 response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED,
                 () -> "after the restore, the retry of " + request + " got " + response));
     convergence.waitForCalls();
-  }
-
-  private void checkSubscriptionIsRefused() {
-    AtomicBoolean hasRefusal = new AtomicBoolean();
-    transport.retryCall(
-        api ->
-            api.subscribe(Workload.AUDIT_SUBSCRIPTION)
-                .thenApply(_ -> false)
-                .exceptionallyCompose(error -> matchRefusal(error, hasRefusal.get())),
-        isRefused ->
-            P4_NOTICE_IS_DELIVERED.check(
-                isRefused, () -> "a subscription continues after the restore"));
-    convergence.waitForCalls();
-    hasRefusal.set(true);
-  }
-
-  /** Only a late attempt may expire: it can overlap the delete that follows the first refusal. */
-  private static CompletableFuture<Boolean> matchRefusal(Throwable error, boolean isLate) {
-    ErrorCode code =
-        Throwables.getRootCause(error) instanceof RequestException exception
-            ? exception.getDetail().getCode()
-            : ErrorCode.ERROR_CODE_UNSPECIFIED;
-    return code == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED
-            || (isLate && code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED)
-        ? CompletableFuture.completedFuture(true)
-        : CompletableFuture.failedFuture(error);
   }
 }

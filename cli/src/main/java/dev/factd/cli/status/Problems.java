@@ -27,6 +27,7 @@ final class Problems {
     if (summary.findRootLeader().isEmpty()) {
       problems.add("The root group has no leader, so writes wait. It needs a majority of voters.");
     }
+    addRivalLeaders(problems, summary);
     if (!summary.getLeaderlessShards().isEmpty()) {
       problems.add(
           "Shards " + summary.getLeaderlessShards() + " have no leader, so their repairs wait.");
@@ -86,6 +87,19 @@ final class Problems {
     return topology.getNodesCount() < 3
         ? "Add a third node, and run 'factd replicas 3'."
         : "Run 'factd replicas 3'.";
+  }
+
+  private static void addRivalLeaders(List<String> problems, ClusterSummary summary) {
+    List<Integer> leaderIds =
+        summary.getReports().stream()
+            .filter(report -> report.status() != null && report.status().getRoot().getIsLeader())
+            .map(report -> report.node().getId())
+            .toList();
+    if (leaderIds.size() > 1) {
+      problems.add(
+          "The root group has %s leaders, on the nodes %s. If that outlasts an election, the cluster has split after a recovery, and its parts diverge: stop all nodes of one part."
+              .formatted(leaderIds.size(), leaderIds));
+    }
   }
 
   private static void addTooSlowFacts(List<String> problems, ClusterSummary summary) {

@@ -57,6 +57,14 @@ class ClusterSummaryTest {
   }
 
   @Test
+  void twoRootLeadersAreAProblem() throws IOException {
+    ClusterSummary summary =
+        new ClusterSummary(List.of(parseReport(0, ROOT_LEADER), parseReport(2, ROOT_LEADER)));
+    assertThat(Problems.findProblems(summary))
+        .anyMatch(text -> text.contains("2 leaders, on the nodes [0, 2]"));
+  }
+
+  @Test
   void commitCounterRestartsWithEachTerm() throws IOException {
     ClusterSummary previous = summarizeLeader(1, "commit_count: 100");
     assertThat(summarizeLeader(1, "commit_count: 130").countCommitsSince(previous)).isEqualTo(30);

@@ -223,8 +223,8 @@ public final class FactStore {
    * whose tombstones are gone. The root group's epoch makes every fact stale, but may reach a
    * replica's node later than this state, so every fact then gets a stale mark.
    */
-  public void startEpoch(int shard, long epoch) {
-    shiftVersions(shard, epoch);
+  public void startEpoch(long epoch) {
+    shiftVersions(epoch);
     resetTermOffset(epoch);
     long droppedThrough = evidence.getDroppedThrough();
     if (sweptRevision < droppedThrough) {
@@ -233,7 +233,7 @@ public final class FactStore {
     }
   }
 
-  private void shiftVersions(int shard, long epoch) {
+  private void shiftVersions(long epoch) {
     long confirmedVersion = outbox.getConfirmedVersion();
     LongList hashes =
         confirmedVersion < outbox.getLastVersion() ? facts.collectAll() : new LongArrayList();
@@ -244,7 +244,7 @@ public final class FactStore {
       // No later epoch makes the commit stale, so a lagging replica may return it as VALID.
       outbox.setUnconfirmedCount(0);
     }
-    VersionShift shift = outbox.startEpoch(shard, epoch, evidence.getRevision());
+    VersionShift shift = outbox.startEpoch(epoch);
     for (long hash : hashes) {
       byte[] shifted = shift.shiftRecord(requireNonNull(getCopy(hash))).getBytes();
       putFact(hash, shifted, 0, shifted.length);

@@ -1,8 +1,5 @@
 package dev.factd.core.fact;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.protocol.Limits;
@@ -15,6 +12,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -62,16 +60,15 @@ public final class Outbox {
       new TreeSet<>(
           Comparator.comparingLong(Subscription::cursor).thenComparing(Subscription::name));
   private final List<String> valuePrefixes = new ArrayList<>();
-  // The subscriptions that a restore has interrupted. They get no notices until they are deleted.
+  // The subscriptions that a restore or a recovery has interrupted. They get no notices until they
+  // are deleted.
   private final SortedSet<String> unsynchronizedNames = new TreeSet<>();
   private final SubscriptionChanges changes = new SubscriptionChanges();
   private final VersionGaps gaps = new VersionGaps();
-  private boolean isRestored;
+  private boolean hasLostHistory;
   private volatile long lastVersion;
   // The number of last versions that no entry shows to be committed. See VersionShift.
   private long unconfirmedCount;
-  // The log cannot be truncated, so reads skip the chunks that an epoch has appended again.
-  private final RangeSet<Long> replacedVersions = TreeRangeSet.create();
   // Any thread may read it.
   private volatile SplitState splitState = SplitState.NONE;
 
@@ -109,11 +106,11 @@ public final class Outbox {
   }
 
   /**
-   * Whether {@code name} must be unsubscribed before it can be subscribed. A backup lacks later
-   * subscriptions, so after a restore any name may belong to a subscriber with a void copy.
+   * Whether {@code name} must be unsubscribed before it can be subscribed. A backup or a recovered
+   * log lacks later subscriptions, so any name may then belong to a subscriber with a void copy.
    */
   public boolean needsResynchronization(String name) {
-    return isRestored
+    return hasLostHistory
         && !isTemporary(name)
         && !subscriptions.containsKey(name)
         && !changes.hasChangeSince(name, 0);
@@ -188,25 +185,19 @@ public final class Outbox {
     unconfirmedCount = versionCount;
   }
 
-  /** Continues after {@code epoch}, with the unconfirmed notices under their shifted versions. */
-  VersionShift startEpoch(int shard, long epoch, long revision) {
-    long oldLastVersion = lastVersion;
+  /**
+   * Continues after {@code epoch}. Subscribers may hold facts that the recovery has lost, and for
+   * which no notice can follow, so all must resynchronize.
+   */
+  VersionShift startEpoch(long epoch) {
     VersionShift shift = new VersionShift(getConfirmedVersion(), Math.max(epoch, lastVersion + 1));
-    lastVersion = shift.confirmedVersion();
-    skipVersionsThrough(shard, shift.epochVersion());
-    NoticeBatch batch = readStoredBatchAfter(shift.confirmedVersion());
-    while (batch != null && batch.getLastVersion() <= oldLastVersion) {
-      NoticeBatch shifted = shift.shiftBatch(batch, revision);
-      appendNotices(shifted.getLastVersion(), shifted.toByteArray());
-      batch = readStoredBatchAfter(batch.getLastVersion());
-    }
-    replacedVersions.add(Range.openClosed(shift.confirmedVersion(), oldLastVersion));
+    interruptSubscriptions(
+        subscriptions.keySet().stream().filter(name -> !isTemporary(name)).toList(),
+        changes.getHighestId());
+    trimLog();
     lastVersion = shift.epochVersion() + unconfirmedCount;
     unconfirmedCount = 0;
     splitState = splitState.withLastVersion(shift.shiftVersion(splitState.lastVersion()));
-    for (Subscription subscription : List.copyOf(subscriptions.values())) {
-      advanceCursor(subscription.name(), shift.shiftVersion(subscription.cursor()));
-    }
     return shift;
   }
 
@@ -237,14 +228,6 @@ public final class Outbox {
   }
 
   @Nullable NoticeBatch readStoredBatchAfter(long version) {
-    NoticeBatch batch = parseChunkAfter(version);
-    while (batch != null && replacedVersions.contains(batch.getLastVersion())) {
-      batch = parseChunkAfter(batch.getLastVersion());
-    }
-    return batch;
-  }
-
-  private @Nullable NoticeBatch parseChunkAfter(long version) {
     byte[] chunk = log.readChunkAfter(version);
     try {
       return chunk == null ? null : NoticeBatch.parseFrom(chunk);
@@ -333,12 +316,17 @@ public final class Outbox {
 
   /** Continues after {@code baseVersion}, with {@code names} unsynchronized and no cursors. */
   void resetForRestore(long baseVersion, Set<String> names) {
-    List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
-    unsynchronizedNames.addAll(names);
-    changes.evictThrough(baseVersion);
-    isRestored = true;
+    interruptSubscriptions(names, baseVersion);
     lastVersion = baseVersion;
     unconfirmedCount = 0;
+  }
+
+  /** Deletes all subscriptions, and forgets their changes through {@code requestId}. */
+  private void interruptSubscriptions(Collection<String> names, long requestId) {
+    List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
+    unsynchronizedNames.addAll(names);
+    changes.evictThrough(requestId);
+    hasLostHistory = true;
   }
 
   void destroy() {
@@ -353,13 +341,12 @@ public final class Outbox {
   Outbox copyWithLog(NoticeLog otherLog) {
     Outbox copy = new Outbox(otherLog);
     copy.unsynchronizedNames.addAll(unsynchronizedNames);
-    copy.isRestored = isRestored;
+    copy.hasLostHistory = hasLostHistory;
     copy.splitState = splitState;
     copy.changes.copyFrom(changes);
     copy.subscriptions.putAll(subscriptions);
     copy.lastVersion = lastVersion;
     copy.unconfirmedCount = unconfirmedCount;
-    copy.replacedVersions.addAll(replacedVersions);
     return copy;
   }
 
@@ -387,7 +374,7 @@ public final class Outbox {
       output.writeLong(subscription.id());
     }
     changes.writeTo(output);
-    output.writeBoolean(isRestored);
+    output.writeBoolean(hasLostHistory);
     output.writeInt(unsynchronizedNames.size());
     for (String name : unsynchronizedNames) {
       output.writeUTF(name);
@@ -431,7 +418,7 @@ public final class Outbox {
               name, id, prefix, (cursor & VALUES_FLAG) != 0, cursor & ~(VALUES_FLAG | ID_FLAG)));
     }
     changes.readFrom(input);
-    isRestored = input.readBoolean();
+    hasLostHistory = input.readBoolean();
     for (int count = input.readInt(); count > 0; count--) {
       unsynchronizedNames.add(input.readUTF());
     }

@@ -28,6 +28,10 @@ public final class SubscriptionChanges {
     return lastIds.containsKey(name) && getLastId(name) >= requestId;
   }
 
+  long getHighestId() {
+    return lastIds.values().stream().reduce(evictedThrough, Math::max);
+  }
+
   void addChange(String name, long requestId) {
     lastIds.putLast(name, requestId);
     if (lastIds.size() > CAPACITY) {

@@ -5,7 +5,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The ranges of versions that recovery epochs have skipped in an outbox. Runs on the shard loop.
+ * The ranges of versions that recovery epochs have skipped in an outbox. A cursor precedes one in a
+ * shard that a recovered parent has split off, or in data of format 3. Runs on the shard loop.
  */
 final class VersionGaps {
   // The version before each gap, by the last version of the gap.

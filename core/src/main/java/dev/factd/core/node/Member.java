@@ -288,7 +288,10 @@ final class Member implements ShardHost, RootListener {
   void receiveLayout(ClusterLayout received) {
     boolean isNewer =
         received.getGeneration() > layout.getGeneration() || !Layouts.isCommitted(layout);
-    if (isNewer && (!hasOpenedShards || Layouts.isFormerNode(received, config.nodeId()))) {
+    // A dropped node may have started a later epoch of its own, with --trust-disk.
+    boolean isDropped = received.getLostNodesList().contains(config.nodeId());
+    if (isDropped
+        || (isNewer && (!hasOpenedShards || Layouts.isFormerNode(received, config.nodeId())))) {
       if (!root.isOpen() && !Layouts.isCommitted(layout)) {
         admission.require();
       }

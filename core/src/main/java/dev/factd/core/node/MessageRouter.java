@@ -4,6 +4,7 @@ import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
@@ -15,18 +16,21 @@ final class MessageRouter {
   private final Member member;
   private final Environment environment;
   private final EventLoop loop;
+  private final PeerFilter peerFilter;
 
   MessageRouter(Member member, Environment environment) {
     this.member = member;
     this.environment = environment;
     this.loop = environment.getNodeLoop();
+    this.peerFilter =
+        new PeerFilter(member.getConfig().survivorIds(), environment.getSavedLayout());
   }
 
   /** {@code nodeId} may be that of this node. */
   void sendMessage(int nodeId, PeerMessage message) {
     if (nodeId == member.getConfig().nodeId()) {
       receiveMessage(nodeId, message);
-    } else {
+    } else if (!peerFilter.isUnlisted(member.getLayout(), nodeId) || message.hasLayout()) {
       environment.sendMessage(nodeId, message);
     }
   }
@@ -39,8 +43,9 @@ final class MessageRouter {
     if (member.isRemoved()) {
       return;
     }
-    if (Layouts.isFormerNode(member.getLayout(), senderId)) {
-      if (message.hasHeartbeat() || message.hasHeartbeatBatch()) {
+    if (peerFilter.isIgnored(member.getLayout(), senderId)) {
+      if (Layouts.isFormerNode(member.getLayout(), senderId)
+          && (message.hasHeartbeat() || message.hasHeartbeatBatch())) {
         sendLayout(senderId);
       }
       return;

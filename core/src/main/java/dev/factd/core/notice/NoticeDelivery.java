@@ -188,7 +188,8 @@ public final class NoticeDelivery {
   static RequestException createResynchronizationError(String name) {
     return new RequestException(
         ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED,
-        ("resynchronization required: the cluster was restored from a backup, so a copy of facts"
+        ("resynchronization required: the cluster was restored from a backup or recovered,"
+                + " so a copy of facts"
                 + " from subscription %s is void. Delete that subscription, even if it is new, then"
                 + " create it and scan the facts")
             .formatted(name));

@@ -376,7 +376,7 @@ public final class ShardReplica implements StateMachine {
   public void startEpoch(long epoch) {
     // An import resumes after the last version, so it raises the version only when it completes.
     if (!needsImport()) {
-      store.startEpoch(shard, epoch);
+      store.startEpoch(epoch);
       store.freezeNextChild(shard, host.getPlannedShardMap());
     }
   }

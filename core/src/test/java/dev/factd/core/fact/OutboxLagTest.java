@@ -21,7 +21,7 @@ class OutboxLagTest {
     Outbox outbox = store.getOutbox();
     outbox.subscribe("cache", "", 1, false, true);
     appendBatch(outbox, 10);
-    store.startEpoch(0, EPOCH);
+    appendBatch(outbox, EPOCH);
     appendBatch(outbox, EPOCH + 5);
     assertLag(outbox, 15);
 

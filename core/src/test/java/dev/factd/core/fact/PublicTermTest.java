@@ -121,7 +121,7 @@ class PublicTermTest {
     store =
         FactStore.readSnapshot(
             new ByteArrayInputStream(oldDisk), new EvidenceTable(), new DiscardingNoticeLog());
-    store.startEpoch(0, clockMicros);
+    store.startEpoch(clockMicros);
     raftTerm = clockMicros + 1;
   }
 

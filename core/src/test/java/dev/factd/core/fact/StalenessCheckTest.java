@@ -115,7 +115,7 @@ class StalenessCheckTest {
     assertThat(store.findCurrent(FACT_HASH, key)).isNotNull();
     TestEvidence.dropTombstones(evidence, 5);
 
-    store.startEpoch(0, 1_000_000);
+    store.startEpoch(1_000_000);
 
     assertThat(store.findCurrent(FACT_HASH, key)).isNull();
   }

@@ -12,7 +12,6 @@ import dev.factd.protocol.ShardMap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,15 +24,16 @@ class VersionShiftTest {
   private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, entry::addWord);
 
   @Test
-  void epochShiftsUnconfirmedNoticesRecordsAndCursorsAfterARestart() throws IOException {
+  void epochShiftsUnconfirmedRecordsAndInterruptsSubscriptions() throws IOException {
     FactStore store = reloadStore(createStoreWithUnconfirmedVersions());
 
-    store.startEpoch(0, EPOCH);
+    store.startEpoch(EPOCH);
 
     for (FactStore replica : List.of(store, reloadStore(store))) {
-      assertThat(listNoticeVersions(replica, "early")).containsExactly(1L, EPOCH + 1, EPOCH + 2);
-      assertThat(listNoticeVersions(replica, "late")).containsExactly(EPOCH + 2);
-      assertThat(replica.getOutbox().countVersionsAfter(0)).isEqualTo(3);
+      Outbox outbox = replica.getOutbox();
+      assertThat(outbox.getUnsynchronizedNames()).containsExactly("early", "late");
+      assertThat(List.of("early", "late", "lost")).allMatch(outbox::needsResynchronization);
+      assertThat(outbox.readBatchAfter(0)).isNull();
       assertThat(Stream.of(1, 2, 3).map(version -> replica.getCopy(getHash(version)).getVersion()))
           .containsExactly(1L, EPOCH + 1, EPOCH + 2);
     }
@@ -46,16 +46,17 @@ class VersionShiftTest {
     entry.advanceCursor("early", 1);
     ShardEntry.apply(entry.takeBytes(), 1, store);
 
-    store.startEpoch(0, EPOCH);
+    store.startEpoch(EPOCH);
 
-    assertThat(listNoticeVersions(store, "early")).containsExactly(2L, 3L);
+    assertThat(Stream.of(2, 3).map(version -> store.getCopy(getHash(version)).getVersion()))
+        .containsExactly(2L, 3L);
   }
 
   @Test
   void currentCommitKeepsItsVersion() {
     FactStore store = createStoreWithUnconfirmedCommit(EPOCH);
 
-    store.startEpoch(0, EPOCH);
+    store.startEpoch(EPOCH);
 
     assertThat(store.getCopy(getHash(1)).getVersion()).isEqualTo(1);
     assertThat(store.getOutbox().getLastVersion()).isEqualTo(EPOCH);
@@ -65,7 +66,7 @@ class VersionShiftTest {
   void commitFromBeforeTheEpochIsShiftedWhileTheRootReplicaLags() {
     FactStore store = createStoreWithUnconfirmedCommit(1);
 
-    store.startEpoch(0, EPOCH);
+    store.startEpoch(EPOCH);
 
     assertThat(store.getCopy(getHash(1)).getVersion()).isEqualTo(EPOCH + 1);
     assertThat(store.getCopy(getHash(1)).hasValue()).isFalse();
@@ -79,7 +80,7 @@ class VersionShiftTest {
     entry.markUnconfirmed(2);
     ShardEntry.apply(entry.takeBytes(), 1, store);
 
-    store.startEpoch(0, EPOCH);
+    store.startEpoch(EPOCH);
 
     assertThat(store.getSplitState().lastVersion()).isEqualTo(EPOCH + 2);
   }
@@ -128,18 +129,6 @@ class VersionShiftTest {
 
   private static long getHash(int version) {
     return KeyHash.of(KeyHash.FACT, "quote/" + version);
-  }
-
-  private static List<Long> listNoticeVersions(FactStore store, String subscriptionName) {
-    Outbox outbox = store.getOutbox();
-    List<Long> versions = new ArrayList<>();
-    long cursor = outbox.getSubscriptions().get(subscriptionName).cursor();
-    while (cursor < outbox.getLastVersion()) {
-      NoticeBatch batch = outbox.readBatchAfter(cursor);
-      batch.getNoticesList().forEach(notice -> versions.add(notice.getVersion()));
-      cursor = batch.getLastVersion();
-    }
-    return versions;
   }
 
   private static FactStore reloadStore(FactStore store) throws IOException {

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,7 @@ public final class GroupChannel implements FollowerBatcher.Sender {
 
   private final int groupId;
   private final PeerTransport transport;
+  private final IntPredicate isNodeIgnored;
   private final Executor groupThread;
   private final Map<Integer, SendWindow> windows = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new ConcurrentSkipListMap<>();
@@ -97,9 +99,11 @@ public final class GroupChannel implements FollowerBatcher.Sender {
   private final AtomicLong nextCallId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2));
 
-  public GroupChannel(int groupId, PeerTransport transport, Executor groupThread) {
+  public GroupChannel(
+      int groupId, PeerTransport transport, IntPredicate isNodeIgnored, Executor groupThread) {
     this.groupId = groupId;
     this.transport = transport;
+    this.isNodeIgnored = isNodeIgnored;
     this.groupThread = groupThread;
   }
 
@@ -291,7 +295,9 @@ public final class GroupChannel implements FollowerBatcher.Sender {
   }
 
   private void sendFrame(int nodeId, Lane lane, Frame frame) {
-    transport.send(nodeId, lane, TRANSPORT_CHANNEL, frame.encode());
+    if (!isNodeIgnored.test(nodeId)) {
+      transport.send(nodeId, lane, TRANSPORT_CHANNEL, frame.encode());
+    }
   }
 
   private static long computeDeadline(long timeoutMillis) {

@@ -206,7 +206,7 @@ public record GroupStorage(
     DurableFiles.renameFile(source, target);
   }
 
-  private static Path resolveGroup(Path dataDirectory, String parentName, int groupId) {
+  static Path resolveGroup(Path dataDirectory, String parentName, int groupId) {
     return dataDirectory.resolve(parentName).resolve(Integer.toString(groupId));
   }
 }

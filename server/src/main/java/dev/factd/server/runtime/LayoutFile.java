@@ -62,6 +62,12 @@ public final class LayoutFile {
     }
   }
 
+  /** Waits for the last {@link #saveLayout}, ignores later ones, and returns the stored layout. */
+  public ClusterLayout finishWrites() throws IOException {
+    writer.close();
+    return readFirstIntactLayout(files);
+  }
+
   /** Blocks until the layout is durable. */
   public void writeLayout(ClusterLayout layout) throws IOException {
     byte[] contents = Checksums.appendChecksum(layout.toByteArray());

@@ -9,6 +9,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
@@ -51,6 +52,7 @@ public final class ServerEnvironment implements Environment {
   private final PeerTransport transport;
   private final RaftConsensus consensus;
   private final LayoutFile layoutFile;
+  private final PeerFilter peerFilter;
   private final Runnable removalHandler;
   private final Path scratchDirectory;
   private final int relayFanout;
@@ -68,11 +70,13 @@ public final class ServerEnvironment implements Environment {
       PeerTransport transport,
       RaftConsensus consensus,
       LayoutFile layoutFile,
+      Set<Integer> survivorIds,
       Path scratchDirectory,
       int relayFanout,
       Runnable removalHandler) {
     this.relayFanout = relayFanout;
     this.layoutFile = layoutFile;
+    this.peerFilter = new PeerFilter(survivorIds, layoutFile.getLoadedLayout());
     this.removalHandler = removalHandler;
     this.loops = loops;
     this.transport = transport;
@@ -138,12 +142,11 @@ public final class ServerEnvironment implements Environment {
     transport.getClusterUid().learnValue(layout.getClusterUid());
     transport.setPeerAddresses(
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
-    Set<Integer> formerNodeIds = Layouts.getFormerNodeIds(layout);
-    consensus.setIgnoredNodeIds(formerNodeIds);
+    consensus.ignoreNodes(nodeId -> peerFilter.isIgnored(layout, nodeId));
     transport.getIncarnations().setFormerNodeIds(Layouts.getFormerNodeIds(layout));
     consensus.setMaxReplicaCount(countMaxReplicasPerNode(layout));
     layoutFile.saveLayout(layout);
-    if (formerNodeIds.contains(transport.getNodeId())) {
+    if (Layouts.isFormerNode(layout, transport.getNodeId())) {
       removalHandler.run();
     }
   }

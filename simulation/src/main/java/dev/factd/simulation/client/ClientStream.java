@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.runtime.Scheduler;
@@ -49,7 +50,9 @@ public final class ClientStream<Q, R> {
           public void fail(RequestException error) {
             toClient.sendMessage(
                 () -> {
-                  ClientTransport.checkRetryable(error);
+                  if (!isEffectOfRecovery(error)) {
+                    ClientTransport.checkRetryable(error);
+                  }
                   close();
                 });
           }
@@ -87,6 +90,11 @@ public final class ClientStream<Q, R> {
     isBlackholed = true;
     cluster.getScheduler().schedule(SILENCE_TIMEOUT_NANOS, this::close);
     return () -> node.getConnectionLoop().execute(closeHandler);
+  }
+
+  private boolean isEffectOfRecovery(RequestException error) {
+    return error.getDetail().getCode() == ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED
+        && cluster.getConsensus().mayHaveLostEntries();
   }
 
   private void runIfOpen(Runnable action) {

@@ -11,7 +11,7 @@ import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.rejoin.ReplicaState;
-import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Network;
@@ -54,6 +54,7 @@ public final class SimulatedConsensus {
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final List<VoterSet> rootVoterSets = new ArrayList<>();
   private LogPosition rootCommitPosition = LogPosition.EMPTY;
+  private final Map<Integer, PeerFilter> peerFilters = new HashMap<>();
   private boolean mayHaveLostEntries;
 
   public SimulatedConsensus(Scheduler scheduler, Network network, RaftSettings settings) {
@@ -76,11 +77,16 @@ public final class SimulatedConsensus {
     return START_CLOCK_MICROS + scheduler.getTimeNanos() / Scheduler.MICROSECOND;
   }
 
+  public boolean mayHaveLostEntries() {
+    return mayHaveLostEntries;
+  }
+
   public ConsensusFactory createFactory(
       int nodeId,
       SimulatedProcess process,
       RecoveryOverride startOverride,
       Consumer<Replica> openListener) {
+    peerFilters.put(nodeId, new PeerFilter(startOverride.survivors(), getSavedLayout(nodeId)));
     return new ConsensusFactory() {
       private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
       // startOverride concerns only the files that the node had at its start.
@@ -246,14 +252,22 @@ public final class SimulatedConsensus {
     disks.put(nodeId, disk);
   }
 
+  private boolean isIgnoredBy(int nodeId, int peerId) {
+    return Objects.requireNonNull(peerFilters.get(nodeId))
+        .isIgnored(getSavedLayout(nodeId), peerId);
+  }
+
   void sendMessage(int senderId, int receiverId, int groupId, Consumer<Replica> handler) {
+    if (isIgnoredBy(senderId, receiverId)) {
+      return;
+    }
     network.sendMessage(
         senderId,
         receiverId,
         groupId,
         () -> {
           Replica receiver = findReplica(receiverId, groupId);
-          if (receiver != null && !Layouts.isFormerNode(getSavedLayout(receiverId), senderId)) {
+          if (receiver != null && !isIgnoredBy(receiverId, senderId)) {
             receiver.submitTask(() -> handler.accept(receiver));
           }
         });

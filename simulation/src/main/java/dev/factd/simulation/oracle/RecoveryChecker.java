@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,15 +175,18 @@ public final class RecoveryChecker {
     return listPeriods().getLast().state;
   }
 
-  /** Returns the facts whose last notice precedes the recovery, or does not match their status. */
-  public List<String> listKeysWithoutNotice() {
+  /** Returns the facts that must become VALID, and have had no commit since the recovery. */
+  public List<String> listKeysWithoutCommit() {
     FinalState expected = getExpectedState();
-    List<String> keys = new ArrayList<>(expected.getKeysWithoutFinalNotice());
-    catalog.getFactKeys().stream()
+    Set<String> committedKeys =
+        history.grants.values().stream()
+            .filter(grant -> grant.timeNanos > crash.timeNanos && grant.commitArrival != null)
+            .map(grant -> grant.key)
+            .collect(Collectors.toSet());
+    return catalog.getFactKeys().stream()
         .filter(key -> expected.getExpectedStatus(key) == FactStatus.FACT_STATUS_VALID)
-        .filter(key -> history.getNotices(key).higherKey(getVersionAtCrash(key)) == null)
-        .forEach(keys::add);
-    return keys;
+        .filter(key -> !committedKeys.contains(key))
+        .toList();
   }
 
   /** Checks every lookup, lease, notice and write since the recovery. */

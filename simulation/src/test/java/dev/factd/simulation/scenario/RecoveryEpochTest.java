@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -63,10 +67,10 @@ class RecoveryEpochTest {
     context.cluster.startWithRecoveryFlag(SHARD_LEADER, Set.of(SHARD_LEADER));
     context.waitUntilReady(SHARD_LEADER);
 
-    List<Notice> notices = context.collectNotices("quote");
-    assertThat(notices).hasSize(2).startsWith(committed);
     assertThat(context.lookupFact(SHARD_LEADER, "quote").getVersion())
-        .isEqualTo(notices.getLast().getVersion());
+        .isGreaterThan(committed.getVersion());
+    assertThat(context.collectNotices("quote")).containsExactly(committed);
+    assertSubscriberMustResynchronize(context, SHARD_LEADER);
   }
 
   @Test
@@ -92,18 +96,35 @@ class RecoveryEpochTest {
     context.cluster.startWithRecoveryFlag(SHARD_LEADER, Set.of(SHARD_LEADER));
     context.waitUntilReady(SHARD_LEADER);
 
-    List<Notice> notices = context.collectNotices("quote");
-    assertThat(notices.getLast().getVersion()).isGreaterThan(latest.getVersion());
-    assertThat(notices)
-        .filteredOn(notice -> notice.getVersion() > latest.getVersion())
-        .allMatch(notice -> notice.getIsWithdrawn() && !notice.hasValue());
-    assertThat(context.lookupFact(SHARD_LEADER, "quote").getVersion())
-        .isEqualTo(notices.getLast().getVersion());
+    LookupResult recovered = context.lookupFact(SHARD_LEADER, "quote");
+    assertThat(recovered.getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+    assertThat(recovered.getVersion()).isGreaterThan(latest.getVersion());
+    assertThat(context.collectNotices("quote")).endsWith(latest);
+    resynchronizeSubscriber(context, SHARD_LEADER);
 
     ManualWorker newWorker = new ManualWorker(context, SHARD_LEADER);
     assertThat(newWorker.commitJob(newWorker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     Notice recomputed = context.collectNotices("quote").getLast();
+    assertThat(recomputed.getVersion()).isGreaterThan(recovered.getVersion());
     assertThat(recomputed.getIsWithdrawn() || recomputed.getIsUnchanged()).isFalse();
+  }
+
+  private static String assertSubscriberMustResynchronize(TestCluster context, int leaderId) {
+    context.runFor(1_000);
+    String name =
+        context.getStatus(leaderId).getShards(0).getLeader().getSubscriptions(0).getName();
+    SubscribeRequest request = SubscribeRequest.newBuilder().setName(name).build();
+    assertThatThrownBy(() -> context.waitFor(context.getApi(leaderId).subscribe(request)))
+        .hasMessageContaining("resynchronization required");
+    return name;
+  }
+
+  private static void resynchronizeSubscriber(TestCluster context, int leaderId) {
+    String name = assertSubscriberMustResynchronize(context, leaderId);
+    NodeApi api = context.getApi(leaderId);
+    context.waitFor(api.unsubscribe(UnsubscribeRequest.newBuilder().setName(name).build()));
+    context.waitFor(api.subscribe(SubscribeRequest.newBuilder().setName(name).build()));
+    context.runFor(500);
   }
 
   @Test
@@ -119,6 +140,7 @@ class RecoveryEpochTest {
     context.cluster.getConsensus().replaceDisk(0, oldDisk);
     context.cluster.startWithRecoveryFlag(0, Set.of(0));
     context.waitUntilReady(0);
+    resynchronizeSubscriber(context, 0);
 
     context.redefineFact("quote");
     context.runFor(100);

@@ -66,6 +66,7 @@ class RecoveryTest {
       client.put("rate", encodeNumber(1));
       restoreDirectoryExceptGroups(survivor, 0);
       survivor.restart("--trust-disk");
+      recreateSubscription(client);
 
       long version = repairQuote(cluster, 1);
       assertThat(version).isGreaterThan(lostVersion);
@@ -213,17 +214,20 @@ class RecoveryTest {
       client.put("rate", encodeNumber(1));
       client.define(createDefinition("quote", "copy"));
       long version = repairQuote(cluster, 1);
+      long lostVersion;
       try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
         client.delete("rate");
         waitUntil("quote is withdrawn", () -> client.lookup("quote").getVersion() > version);
         client.define(createDefinition("quote/new", "copy"));
         node.saveDataDirectory();
         client.put("rate", encodeNumber(2));
-        long lostVersion = Collections.max(cluster.waitForValues(keys, 2).values());
+        lostVersion = Collections.max(cluster.waitForValues(keys, 2).values());
+      }
+      node.restoreDataDirectory();
+      node.restart("--trust-disk");
+      recreateSubscription(client);
 
-        node.restoreDataDirectory();
-        node.restart("--trust-disk");
-
+      try (var _ = cluster.buildWorker().register("copy", copyEvidence("rate")).start()) {
         NoticeRecorder notices = new NoticeRecorder();
         try (var _ = client.consume("quote", notices)) {
           for (String key : keys) {
@@ -456,6 +460,13 @@ class RecoveryTest {
       assertThat(client.get("rate").getValue()).isEqualTo(encodeNumber(1));
       assertThat(node.getDataDirectory().resolve("damaged/1/term")).hasContent("damaged");
     }
+  }
+
+  private static void recreateSubscription(FactdClient client) {
+    assertThatThrownBy(() -> client.subscribe("quote", "quote"))
+        .hasMessageContaining("resynchronization required");
+    client.unsubscribe("quote");
+    client.subscribe("quote", "quote");
   }
 
   private static List<String> defineAndSave(TestCluster cluster) throws IOException {

@@ -1,0 +1,75 @@
+package dev.factd.server.recovery;
+
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.protocol.NodeInfo;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks {@code --force-members} before any replica raises its term. */
+public final class ForcedMembersCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ForcedMembersCheck.class);
+
+  private ForcedMembersCheck() {}
+
+  /**
+   * Blocks while it probes the nodes of {@code layout}.
+   *
+   * @param survivorIds the value of the flag, which includes {@code ownId}
+   */
+  public static void checkSurvivors(int ownId, Set<Integer> survivorIds, ClusterLayout layout)
+      throws RecoveryRefusedException {
+    checkAreMembers(survivorIds, layout);
+    List<Integer> droppedIds = listUnlistedIds(layout.getNodesList(), survivorIds);
+    if (droppedIds.isEmpty()) {
+      return;
+    }
+    MemberProbe.Result result =
+        MemberProbe.probeNodes(
+            selectProbedNodes(ownId, survivorIds, layout), layout.getClusterUid());
+    if (result.isClusterAlive(layout.getVotersList())) {
+      throw new RecoveryRefusedException(
+          "--force-members would drop the nodes %s, but the cluster is still serving, or most of its root voters are running: %s. Start this node without the flag, or stop those nodes first"
+              .formatted(droppedIds, result.describeRunningNodes()));
+    }
+    List<Integer> runningIds = listUnlistedIds(result.runningNodes(), survivorIds);
+    if (!runningIds.isEmpty()) {
+      LOG.warn(
+          "--force-members drops the nodes {}, which run without a majority. They will exit, and keep their files",
+          runningIds);
+    }
+  }
+
+  /** A recovery waits for each listed node, and a node ignores the replies of former members. */
+  private static void checkAreMembers(Set<Integer> survivorIds, ClusterLayout layout)
+      throws RecoveryRefusedException {
+    List<Integer> formerIds =
+        survivorIds.stream().filter(id -> Layouts.isFormerNode(layout, id)).sorted().toList();
+    if (!formerIds.isEmpty()) {
+      throw new RecoveryRefusedException(
+          "--force-members lists the nodes %s, which were removed or dropped and cannot return. List only nodes from %s; a shard's files on a former node can be copied to one of them for --accept-loss"
+              .formatted(formerIds, Layouts.listNodeIds(layout)));
+    }
+  }
+
+  /**
+   * Survivors that are no majority of the root voters serve only together with unlisted nodes,
+   * which this node may be unable to reach, or may not know.
+   */
+  private static List<NodeInfo> selectProbedNodes(
+      int ownId, Set<Integer> survivorIds, ClusterLayout layout) {
+    long survivingVoterCount =
+        layout.getVotersList().stream().filter(survivorIds::contains).count();
+    Set<Integer> skippedIds =
+        2 * survivingVoterCount > layout.getVotersCount() ? survivorIds : Set.of(ownId);
+    return layout.getNodesList().stream()
+        .filter(node -> !skippedIds.contains(node.getId()))
+        .toList();
+  }
+
+  private static List<Integer> listUnlistedIds(List<NodeInfo> nodes, Set<Integer> survivorIds) {
+    return nodes.stream().map(NodeInfo::getId).filter(id -> !survivorIds.contains(id)).toList();
+  }
+}
