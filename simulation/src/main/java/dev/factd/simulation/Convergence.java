@@ -9,6 +9,7 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
@@ -24,6 +25,7 @@ import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.cluster.SimulatedNode;
 import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.oracle.FinalState;
 import dev.factd.simulation.runtime.Invariant;
@@ -147,6 +149,31 @@ final class Convergence {
                   && progress.getFailedCount()
                       <= Collections.frequency(statuses, FactStatus.FACT_STATUS_FAILED);
           return isExpected ? List.of() : List.of(progress);
+        });
+  }
+
+  /** In a converged cluster, a listing has every fact whose run reads the record, even in vain. */
+  void waitForDependents(String evidenceKey) {
+    Key key = Key.ofEvidence(evidenceKey);
+    List<String> expected = new FinalState(cluster.getHistory(), catalog).getDependents(key);
+    waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "a listing lacks dependents of " + evidenceKey,
+        () -> {
+          List<String> missing = new ArrayList<>(expected);
+          ListFactsRequest.Builder request =
+              ListFactsRequest.newBuilder().setDependsOn(key.toInputKey()).setIncludeUnknown(true);
+          do {
+            ListFactsRequest pageRequest = request.build();
+            transport.retryCall(
+                api -> api.listFacts(pageRequest),
+                page -> {
+                  page.getFactsList().forEach(fact -> missing.remove(fact.getKey()));
+                  request.setCursor(page.getNextCursor());
+                });
+            waitForCalls();
+          } while (request.getCursor() != 0);
+          return missing;
         });
   }
 

@@ -168,6 +168,7 @@ public final class Simulation {
 
     Convergence convergence = new Convergence(cluster, transport, workload, catalog);
     convergence.waitForConvergence(graph.getEvidenceKeys());
+    graph.getEvidenceKeys().stream().limit(3).forEach(convergence::waitForDependents);
 
     TolerableFaults.Kind lastingFault =
         scheduler.drawElement(List.of(TolerableFaults.Kind.values()));

@@ -1,11 +1,15 @@
 package dev.factd.simulation.oracle;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.simulation.model.Catalog;
+import dev.factd.simulation.model.Key;
 import dev.factd.simulation.oracle.Recomputation.Evaluation;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The state that a cluster must reach once all writes have an outcome and no more follow. */
 public final class FinalState {
@@ -61,6 +65,19 @@ public final class FinalState {
    */
   public List<String> getKeysWithoutFinalNotice() {
     return catalog.getFactKeys().stream().filter(key -> !hasFinalNotice(key)).toList();
+  }
+
+  /** Returns the facts whose runs read {@code key}, also through failed and parked inputs. */
+  public List<String> getDependents(Key key) {
+    Traverser<Key> traverser =
+        Traverser.forGraph(
+            reader ->
+                reader.isEvidence()
+                    ? Set.of()
+                    : recomputation.evaluateFact(reader.name()).directInputs);
+    return catalog.getFactKeys().stream()
+        .filter(fact -> Iterables.contains(traverser.breadthFirst(Key.ofFact(fact)), key))
+        .toList();
   }
 
   private boolean hasFinalNotice(String key) {

@@ -8,6 +8,7 @@ import static dev.factd.simulation.runtime.Invariant.WAIT_COVERS_DEPENDENTS;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.ListFactsRequest;
@@ -69,8 +70,21 @@ final class InspectionChecker {
                 .filter(Objects::nonNull);
     List<Key> functions = keys.filter(key -> key.kind() == KeyKind.KEY_KIND_FUNCTION).toList();
     WAIT_COVERS_DEPENDENTS.check(
-        log.findWrites(functions, request.getRevision(), History.NEVER).findAny().isPresent(),
+        history.writes.values().stream()
+            .anyMatch(write -> mayReplaceVersion(write, functions, request.getRevision())),
         () -> request + " failed, although no later write set a version of " + functions);
+  }
+
+  /** Also counts a write without a response, and one that its own entry has overwritten. */
+  private boolean mayReplaceVersion(History.Write write, List<Key> functions, long revision) {
+    return (write.response == null || Revisions.getEntryRevision(write.response) > revision)
+        && write.request.getChangesList().stream()
+            .map(Change::getSetFunctionVersion)
+            .anyMatch(
+                target ->
+                    functions.contains(Key.ofFunction(target.getFunction()))
+                        && target.getVersion()
+                            != log.getFunctionVersion(target.getFunction(), revision));
   }
 
   /** An overwritten write reports the index before its entry. */
