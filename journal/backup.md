@@ -59,6 +59,24 @@ does not separate the longer versions from the heap's free slots.
 One run writes the directories of all nodes. With a run on each host, operators would have to pass the same base to each,
 and a mismatch would give replicas with different logs.
 
+### Taking it at the first start
+
+Testers lowered fencing tokens in three ways: a kept copy of the output, a fast clock on the restoring host, and a term that 0.4.0 had
+doubled after the backup. The first two need the base to be chosen when the nodes start.
+
+| Option | Result |
+| --- | --- |
+| A recovery epoch at the first start | It makes every fact stale. Exempting the restored state would need a special case in both state machines and in every Raft host, and a late node would start a second epoch. |
+| Each node uses its own clock | A node that starts again from the kept output has the newest log, and erases acknowledged writes. |
+| **The nodes agree before Raft opens** | Chosen. Each stores a proposal, the highest of all wins, and each rewrites its snapshots. A running node answers with the agreed value, so a late copy is only an old disk. |
+
+The costs are that the first start needs every node, and reads and writes each snapshot once more. The printed minimum epoch must not exceed the
+base, so a node proposes at least the restore's time, unless its own clock is more than five minutes behind that. It then logs the right minimum.
+
+The third case has no automatic fix. Doubling the terms of every restored format 2 backup would fail for a tripled term, and would make
+a later restore of a newer backup lower them. The operator gives `--min-base-version`. Versions are then ahead of the clock, so each later
+restore needs a minimum too, and a recovery adds only a million to the highest stored value.
+
 ## Old nodes, writes and subscribers
 
 Peers and data directories already check a cluster id, so a restore generates a new one. A second, hidden id would have
