@@ -30,6 +30,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Lookups and writes
 
 - [The barrier](barrier.md)
+- [The barrier counts Raft's voters](barrier-quorum.md)
 - [The lookup path](lookup-path.md)
 - [Read counts](read-counts.md)
 - [Churn coalescing](coalescing.md)
