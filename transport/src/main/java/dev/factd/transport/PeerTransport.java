@@ -230,6 +230,11 @@ public final class PeerTransport implements Closeable {
     router.sendFrame(nodeId, lane, new Frame(channel, payload));
   }
 
+  /** Like {@link #send} on the bulk lane, for a message to the peer's replica of a group. */
+  public void sendToGroup(int nodeId, int groupId, int channel, byte[] payload) {
+    send(nodeId, Lane.BULK, channel, payload);
+  }
+
   /** Sets the least time between two writes to a connection. The barrier lane is exempt. */
   public void setFlushInterval(long intervalNanos) {
     context.flushIntervalNanos().set(intervalNanos);

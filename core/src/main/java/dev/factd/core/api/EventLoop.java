@@ -4,11 +4,19 @@ import java.util.concurrent.Executor;
 
 /**
  * Runs tasks one at a time, in submission order. Any thread may submit. A task that throws has
- * found a broken invariant, and stops the node.
+ * found a broken invariant, and stops the node. Successive tasks may run on different threads.
  */
 public interface EventLoop extends Executor {
   /** Like {@link #execute}, but {@code task} may overtake queued tasks. It must be short. */
   default void executeUrgently(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Runs {@code task} when the loop has handled its ready tasks, or has spent a time slice on them.
+   * A stage flushes its batch here, so it needs no timer. Only the loop's own tasks may call this.
+   */
+  default void executeAtIterationEnd(Runnable task) {
     execute(task);
   }
 

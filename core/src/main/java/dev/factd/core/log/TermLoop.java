@@ -27,6 +27,11 @@ public final class TermLoop implements EventLoop {
   }
 
   @Override
+  public void executeAtIterationEnd(Runnable task) {
+    loop.executeAtIterationEnd(() -> runUnlessStopped(task));
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     loop.schedule(delayNanos, () -> runUnlessStopped(task));
   }

@@ -108,6 +108,13 @@ public final class SimulatedProcess {
       scheduleStep();
     }
 
+    /** A time slice may end before the queued tasks have run. */
+    @Override
+    public void executeAtIterationEnd(Runnable task) {
+      (scheduler.drawBoolean(0.1) ? urgentTasks : tasks).add(task);
+      scheduleStep();
+    }
+
     @Override
     public void schedule(long delayNanos, Runnable task) {
       scheduler.schedule(toSchedulerNanos(delayNanos), () -> execute(task));
