@@ -29,6 +29,10 @@ The same check enforces `factd-min-epoch`. Before, a client only discarded the r
 is no revision, but the lost history may have a write there, which then seemed to belong to the previous term. Each term now
 also records where its predecessor ended.
 
+**A gap in the first fix.** A second developer (a model) rolled back only the root voters, while the other nodes kept running. Those had
+the client's position in their own history, passed barriers with the voters, and forwarded lookups to them. Barrier messages now carry
+the term id too, and a node ignores those of another history. It then passes no barrier, and its status says why.
+
 **Limits.** The position covers the root log only. If the copies were taken in a term that lasted until the rollback, and only first
 definitions and commits followed them, no client notices. A snapshot that includes the leader's memory continues its term, and is
 refused only until it passes the client's revision. An answer that another node has computed can be a few revisions ahead of the

@@ -98,6 +98,11 @@ final class EvidenceFeed {
     return receivedRevision;
   }
 
+  /** Returns the highest received revision that the peer has reported. */
+  long getReportedRevision(int peerId) {
+    return getPeer(peerId).receivedRevision;
+  }
+
   List<FeedEntry> copyUnstableEntries() {
     return unstable.stream().map(UnstableEntry::entry).toList();
   }
@@ -172,7 +177,9 @@ final class EvidenceFeed {
    * acknowledged are repeated only if {@code mayResend}.
    */
   void fillSync(int peerId, Sync.Builder sync, boolean mayResend) {
-    sync.setReceivedRevision(receivedRevision).setStableRevision(state.table.getRevision());
+    sync.setReceivedRevision(receivedRevision)
+        .setStableRevision(state.table.getRevision())
+        .setStableTermId(state.termHistory.getPosition().termId());
     Peer peer = getPeer(peerId);
     if (peer.receivedRevision >= receivedRevision
         || retained.isEmpty()

@@ -308,6 +308,13 @@ public final class RootReplica implements StateMachine {
     status
         .setRoot(ReplicaStatuses.describeReplica(group, leader == null ? null : leader.term))
         .setTombstoneCount(state.table.getTombstoneCount());
+    if (exchange.hasDiverged()) {
+      status
+          .getRootBuilder()
+          .setIsRecovering(true)
+          .setRecoveryDetail(
+              "its history differs from that of another node, because data directories were rolled back; put the current ones back, or start a root voter once with --trust-disk");
+    }
     if (leader != null) {
       leader.coalescer.fillStatus(status);
     }

@@ -33,6 +33,7 @@ final class SyncExchange implements Barrier.Host {
   private final Map<Integer, Long> subscriptionNanos = new HashMap<>();
   private long pushedReceivedRevision;
   private long pushedStableRevision;
+  private boolean hasSeenConflict;
 
   SyncExchange(
       int nodeId,
@@ -53,6 +54,9 @@ final class SyncExchange implements Barrier.Host {
   }
 
   void receiveSync(int senderId, Sync sync) {
+    if (isFromAnotherHistory(senderId, sync)) {
+      return;
+    }
     feed.receiveSync(senderId, sync);
     if (sync.getIsReply()) {
       barrier.recordReply(senderId, sync);
@@ -60,6 +64,25 @@ final class SyncExchange implements Barrier.Host {
       answerRequest(senderId, sync);
     }
     advance();
+  }
+
+  /** If the voters' disks are all rolled back, the other nodes keep revisions that they lack. */
+  private boolean isFromAnotherHistory(int senderId, Sync sync) {
+    if (root.getTermHistory().conflictsWith(sync.getStableRevision(), sync.getStableTermId())) {
+      hasSeenConflict = true;
+      return true;
+    }
+    // Until its first new term, such a voter is only behind its earlier reports. On a healthy node,
+    // that just shows reordered messages.
+    return !barrier.isHealthy()
+        && sync.getIsCaughtUp()
+        && sync.getReceivedRevision()
+            < Math.min(feed.getReportedRevision(senderId), root.getTable().getRevision());
+  }
+
+  /** Returns whether no barrier has passed since a peer reported another history. */
+  boolean hasDiverged() {
+    return hasSeenConflict && !barrier.isHealthy();
   }
 
   private void answerRequest(int senderId, Sync request) {
@@ -136,6 +159,7 @@ final class SyncExchange implements Barrier.Host {
   void tick() {
     subscriptionNanos.values().removeIf(nanos -> loop.getNanoTime() - nanos > SUBSCRIPTION_NANOS);
     barrier.tick();
+    hasSeenConflict &= !barrier.isHealthy();
   }
 
   /** A revision becomes stable as the leader and the other voters report it to each other. */

@@ -41,6 +41,13 @@ public record TermHistory(long epoch, long revision, List<TermStart> terms) {
     return new HistoryPosition(epoch, revision, terms.getLast().getTermId());
   }
 
+  /** Returns whether a peer has reached one of this epoch's revisions through another history. */
+  boolean conflictsWith(long peerRevision, long peerTermId) {
+    return peerRevision >= epoch
+        && peerRevision <= revision
+        && !continuesFrom(new HistoryPosition(epoch, peerRevision, peerTermId));
+  }
+
   /**
    * Returns whether a client that has seen {@code position} may continue with this history. It may
    * after a recovery or restore, whose loss an operator has accepted, and if {@code position} is

@@ -48,6 +48,31 @@ class RolledBackClusterTest {
     }
   }
 
+  /** The learner has the client's position, and forwards the lookups of one shard to the voter. */
+  @ConcurrentTest
+  void runningLearnerPassesNoBarrierWithARolledBackVoter() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 2, "--shards=2", "--replicas=1")) {
+      FactdClient client = cluster.getClient();
+      int voterId = client.getTopology().getRootVoters(0);
+      LocalNode voter = cluster.getProcesses().getNode(voterId);
+      FactdClient learner = cluster.getPinnedClients().get(1 - voterId);
+      voter.saveDataDirectory();
+      for (int index = 0; index < 20; index++) {
+        learner.put("rate", encodeNumber(index));
+      }
+      voter.restoreDataDirectory();
+      voter.restart();
+
+      waitUntil(
+          "the learner names the rollback",
+          () -> learner.getNodeStatus().getRoot().getRecoveryDetail().contains("rolled back"));
+      assertRefused(() -> learner.withTimeout(Duration.ofSeconds(1)).get("rate"), "not caught up");
+
+      voter.restart("--trust-disk");
+      assertThat(learner.get("rate").getVersion()).isZero();
+    }
+  }
+
   @ConcurrentTest
   void clusterBelowTheMinimumEpochAppliesNoWrite() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1");
