@@ -330,7 +330,8 @@ public final class AsyncFactdClient {
   public CompletableFuture<InitClusterResponse> initCluster() {
     InitClusterRequest request =
         InitClusterRequest.newBuilder().setRequestId(new SecureRandom().nextLong() | 1).build();
-    return unaryCalls.submitChange(FactdGrpc.getInitClusterMethod(), request, timeoutNanos);
+    // A change would wait for a topology, which does not exist yet. The id makes retries safe.
+    return unaryCalls.submitRead(FactdGrpc.getInitClusterMethod(), request, timeoutNanos);
   }
 
   /** Adds a node, or changes its labels. Replicas move to it in the background. */
