@@ -13,6 +13,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Incarnations](incarnations.md)
 - [Failover](failover.md)
 - [Membership and placement](placement.md)
+- [Explicit founding](founding.md)
+- [Raising the replica count](replica-count.md)
 - [Sharding](sharding.md)
 - [Shard splits](shard-splits.md)
 - [Degraded nodes](degraded-nodes.md)
