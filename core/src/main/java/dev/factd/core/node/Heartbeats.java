@@ -77,6 +77,10 @@ final class Heartbeats {
       member.openRootIfPermitted();
       return;
     }
+    if (member.getConfig().survivorIds().isEmpty()) {
+      LayoutExchange.checkHasNotMissedRaise(
+          member.getConfig().nodeId(), member.getLayout(), heartbeat);
+    }
     if (!heartbeat.getHasCommittedLayout() && !member.hasJoined()) {
       member.root.getGroup().reportEmptyNode(originId);
     }

@@ -7,6 +7,7 @@ import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ final class LayoutExchange {
   void fillHeartbeat(Heartbeat.Builder heartbeat, ClusterLayout layout) {
     heartbeat
         .setLayoutGeneration(layout.getGeneration())
+        .setReachedReplicaCount(ReplicaCounts.getReachedCount(layout))
         .setHasCommittedLayout(Layouts.isCommitted(layout))
         .setAcceptsUnconfirmedLayout(config.isDiskTrusted() || !config.survivorIds().isEmpty());
     founding.fillHeartbeat(heartbeat);
@@ -65,6 +67,22 @@ final class LayoutExchange {
         ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()) == 1
             && layout.getVotersList().contains(config.nodeId());
     return !mayLeadAlone || loop.getNanoTime() - startNanos >= CONTACT_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Stops the only root voter of {@code layout} if the cluster has completed a raise of the replica
+   * count that it has not begun. Its open root replica may have continued an old log.
+   */
+  static void checkHasNotMissedRaise(int nodeId, ClusterLayout layout, Heartbeat heartbeat) {
+    if (Layouts.isCommitted(layout)
+        && layout.getReplicaCount() == 1
+        && layout.getVotersList().equals(List.of(nodeId))
+        && heartbeat.getReachedReplicaCount() > 1
+        && heartbeat.getLayoutGeneration() > layout.getGeneration()) {
+      throw new IllegalStateException(
+          "this data directory is an old copy: it has 1 replica, but node %s reports %s. Wipe it, and start the node with --address"
+              .formatted(heartbeat.getNodeId(), heartbeat.getReachedReplicaCount()));
+    }
   }
 
   /** Returns whether a node with {@code layout} sends it to the sender of {@code heartbeat}. */

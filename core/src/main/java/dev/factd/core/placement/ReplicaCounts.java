@@ -26,12 +26,17 @@ public final class ReplicaCounts {
         : layout.getReplicaCount();
   }
 
+  /** Returns the replica count without a raise that is still in progress. */
+  public static int getReachedCount(ClusterLayout layout) {
+    return getEffectiveCount(layout, List.of());
+  }
+
   /** Returns {@code layout} with at least {@code count} replicas, in the same generation. */
   static ClusterLayout raiseCount(ClusterLayout layout, int count) {
     return count <= layout.getReplicaCount()
         ? layout
         : layout.toBuilder()
-            .setPreviousReplicaCount(getEffectiveCount(layout, List.of()))
+            .setPreviousReplicaCount(getReachedCount(layout))
             .setReplicaCount(count)
             .build();
   }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,6 +72,37 @@ class ClusterIdentityTest {
               () ->
                   assertThatThrownBy(() -> oldClient.withTimeout(REFUSAL_TIMEOUT).get("rate"))
                       .hasMessageContaining("connected to another cluster"));
+    }
+  }
+
+  @Test
+  void copyFromBeforeARaiseOfTheReplicaCountStopsWhenAMemberReachesIt() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .setNodeCount(1)
+                .addServerArguments("--shards=1")
+                .startAndWait(TIMEOUT);
+        FactdClient client = connectPinned(cluster.getNode(0))) {
+      LocalNode founder = cluster.getNode(0);
+      String endpoints = "--endpoints=" + founder.getEndpoint();
+      founder.saveDataDirectory();
+      client.addNode(cluster.startNewNode().getNodeInfo());
+      assertThat(CommandResult.runFactd("status", endpoints).output()).contains("only one replica");
+      client.addNode(cluster.startNewNode().getNodeInfo());
+      CommandResult.runFactd("replicas", "3", endpoints).assertStatus(ExitStatus.OK);
+      cluster.waitUntilBalanced(TIMEOUT);
+      assertThat(CommandResult.runFactd("status", endpoints).output())
+          .doesNotContain("one replica");
+
+      cluster.partition(List.of(0));
+      founder.restoreDataDirectory();
+      founder.restart();
+      cluster.waitUntilReady(List.of(founder), TIMEOUT);
+      cluster.healPartitions();
+
+      assertThat(founder.getProcess().waitForExit(TIMEOUT)).isTrue();
+      assertThat(founder.getProcess().getExitCode()).isNotZero();
+      assertThat(founder.getLogFile()).content().contains("is an old copy");
     }
   }
 
