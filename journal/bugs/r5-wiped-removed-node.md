@@ -42,6 +42,7 @@ anyway, because an old copy has the id of the current directory.
 other restarts. `factd verify` and the simulation's fault injector act as that operator when the status asks for it.
 
 **What remains.** A removed node that starts on an old *copy* of its disk, beside a member that also has an old disk, looks like two ordinary restarts. No rule can refuse it.
+With two voters, a replaced process that still runs counts as restored, and admits the other voter if that loses the only disk with its fence. Both need two lost states at once.
 
 **Tests.** `VoterChangeTest.nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode` asserted that the wiped node opens no replica. It now asserts that no leader is elected, also after a restart of that
 node, and that the acknowledged write survives. `DemotionTest.wipedNodeWaitsForAnOperator*` have the other history: they asserted an automatic rejoin, and now assert the wait, its text, and that

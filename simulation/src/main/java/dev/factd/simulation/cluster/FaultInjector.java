@@ -29,6 +29,7 @@ public final class FaultInjector {
   private final Map<Integer, Disk> backups = new HashMap<>();
   // Nodes that lost data and have not caught up since. Invariant: a minority of any group.
   private final Set<Integer> damagedNodeIds = new TreeSet<>();
+  private final Set<Integer> reusedNodeIds = new TreeSet<>();
   private Network.Filter partition = Network.Filter.NONE;
   private double stepPauseProbability;
   private boolean isActive = true;
@@ -71,6 +72,7 @@ public final class FaultInjector {
           scheduler.drawLogUniform(80 * MILLISECOND, SECOND),
           () -> {
             faultCount++;
+            reuseRemovedNodeIds();
             scheduler.drawElement(faults).run();
           });
     }
@@ -168,9 +170,25 @@ public final class FaultInjector {
   }
 
   private boolean needsOperator(int nodeId, String recoveryDetail) {
+    if (reusedNodeIds.contains(nodeId)) {
+      return false;
+    }
     return recoveryDetail.contains("this data directory is new")
         || (recoveryDetail.contains("no current majority can admit")
             && consensus.getSavedLayout(nodeId).getAwaitsAdmission());
+  }
+
+  /** Starts removed nodes on empty disks. They are no members, so they count as no damaged disk. */
+  private void reuseRemovedNodeIds() {
+    for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
+      if (consensus.getSavedLayout(nodeId).getRemovedNodesList().contains(nodeId)
+          && scheduler.drawBoolean(0.5)) {
+        reusedNodeIds.add(nodeId);
+        cluster.crashNode(nodeId);
+        consensus.replaceDisk(nodeId, new Disk());
+        startNode(nodeId);
+      }
+    }
   }
 
   private void restartCluster() {
