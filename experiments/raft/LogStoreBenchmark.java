@@ -79,7 +79,7 @@ public final class LogStoreBenchmark {
     LogStorage log =
         kind.equals("rocksdb")
             ? new RocksDBLogStorage(directory.toString(), raftOptions)
-            : new SegmentLogStorage(LogWriter.DISK, directory, 32 << 20);
+            : new SegmentLogStorage(new SegmentLog(LogWriter.DISK, directory, 32 << 20));
     LogStorageOptions options = new LogStorageOptions();
     options.setGroupId("benchmark");
     options.setConfigurationManager(new ConfigurationManager());

@@ -35,7 +35,7 @@ final class LogWriter {
 
   /** {@code syncListener} runs on the disk thread after each sync, and may lengthen it. */
   LogWriter(Path directory, Runnable syncListener) throws IOException {
-    log = new SegmentLogStorage(DISK, Files.createDirectories(directory), 32 << 20);
+    log = new SegmentLogStorage(new SegmentLog(DISK, Files.createDirectories(directory), 32 << 20));
     this.syncListener = syncListener;
     diskThread = Thread.ofPlatform().daemon().start(this::writeBatches);
   }

@@ -1,6 +1,6 @@
 package dev.factd.raft.storage;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.factd.raft.stored.SnapshotMeta;
 import dev.factd.experiments.Phase;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -28,7 +28,10 @@ import dev.factd.raft.rpc.TransportNodeOptions;
 import dev.factd.raft.storage.Disk;
 import dev.factd.raft.storage.FileSnapshotStorage;
 import dev.factd.raft.storage.GroupStorage;
+import dev.factd.raft.storage.SegmentLogStorage;
+import dev.factd.raft.storage.StoredMembers;
 import dev.factd.raft.storage.SupersededFiles;
+import dev.factd.raft.storage.TermStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,8 @@ final class Replica {
   private final GroupThread thread;
   private final Disk disk;
   private final GroupStorage storage;
+  private final SegmentLogStorage logStorage;
+  private final TermStorage termStorage;
   private final GroupChannel channel;
   private final RaftNode node;
   private final Delivery delivery;
@@ -76,6 +81,8 @@ final class Replica {
             definition.groupId(),
             settings.getSegmentBytes(),
             isReplaceable(context, definition));
+    logStorage = new SegmentLogStorage(storage.log());
+    termStorage = new TermStorage(storage.terms());
     channel =
         new GroupChannel(
             definition.groupId(), context.transport(), context.isNodeIgnored(), thread);
@@ -142,10 +149,8 @@ final class Replica {
     if (!isDiskCurrent && !mayLeadWithoutRejoin()) {
       // An old or partly copied log may end where this node was the only voter. SOFAJRaft would
       // then elect it without a request that the RPC client could drop.
-      storage
-          .terms()
-          .restrictVotes(
-              candidate -> rejoin.mayCampaign() || !candidate.equals(node.getServerId()));
+      termStorage.restrictVotes(
+          candidate -> rejoin.mayCampaign() || !candidate.equals(node.getServerId()));
     }
     if (!node.init(createOptions())) {
       throw new IOException("group " + definition.groupId() + " failed to start; see the log");
@@ -160,7 +165,7 @@ final class Replica {
     channel.close();
     node.shutdown();
     node.join();
-    storage.log().shutdown();
+    logStorage.shutdown();
   }
 
   /** Makes {@code state} the snapshot that starts {@code epoch}. Call it after {@link #close}. */
@@ -168,7 +173,7 @@ final class Replica {
     storage
         .snapshots()
         .saveSnapshot(
-            Peers.toSnapshotMeta(
+            StoredMembers.encodeSnapshotMeta(
                 new LogPosition(epoch, epoch), Peers.toMembership(node.readConfiguration())),
             state::writeTo);
   }
@@ -330,12 +335,12 @@ final class Replica {
       // The earliest call at which the FSMCaller exists. It has applied nothing yet.
       node.getFsmCaller().addLastAppliedLogIndexListener(applier::onAppliedThrough);
       node.installQuorumTracker();
-      return storage.log();
+      return logStorage;
     }
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
-      return storage.terms();
+      return termStorage;
     }
 
     @Override

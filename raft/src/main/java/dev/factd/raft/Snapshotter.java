@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.factd.consensus.StateMachine;
 import dev.factd.raft.jraft.RaftNode;
+import dev.factd.raft.rpc.Peers;
 import dev.factd.raft.storage.SnapshotDirectory;
 import dev.factd.raft.storage.SnapshotFile;
 import java.io.FilterOutputStream;
@@ -141,7 +142,9 @@ final class Snapshotter {
 
   private Status writeCapture(SnapshotMeta meta, CompletableFuture<StateMachine.Snapshot> capture) {
     try (StateMachine.Snapshot state = waitForExecutor(capture)) {
-      directory.saveSnapshot(meta, output -> state.writeTo(new StoppableOutput(output)));
+      directory.saveSnapshot(
+          Peers.convertMeta(meta, dev.factd.raft.stored.SnapshotMeta.parser()),
+          output -> state.writeTo(new StoppableOutput(output)));
       return Status.OK();
     } catch (IOException | InterruptedException | ExecutionException | RuntimeException | Error e) {
       thread.fail(e);

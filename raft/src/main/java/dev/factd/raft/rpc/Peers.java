@@ -5,7 +5,9 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.util.Endpoint;
-import dev.factd.consensus.LogPosition;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
 import java.util.Collection;
@@ -42,18 +44,13 @@ public final class Peers {
         parseNodeIds(meta.getOldPeersList()));
   }
 
-  public static SnapshotMeta toSnapshotMeta(LogPosition position, Membership membership) {
-    return SnapshotMeta.newBuilder()
-        .setLastIncludedIndex(position.index())
-        .setLastIncludedTerm(position.term())
-        .addAllPeers(formatPeers(membership.members().voters()))
-        .addAllLearners(formatPeers(membership.members().learners()))
-        .addAllOldPeers(formatPeers(membership.previousVoters()))
-        .build();
-  }
-
-  private static List<String> formatPeers(List<Integer> nodeIds) {
-    return nodeIds.stream().map(id -> toPeerId(id).toString()).toList();
+  /** Converts between SOFAJRaft's snapshot metadata and the stored one, which has its encoding. */
+  public static <T> T convertMeta(Message meta, Parser<T> parser) {
+    try {
+      return parser.parseFrom(meta.toByteString());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("snapshot metadata is incomplete: " + meta, e);
+    }
   }
 
   private static List<Integer> parseNodeIds(List<String> peers) {

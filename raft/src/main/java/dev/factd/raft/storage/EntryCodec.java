@@ -1,9 +1,5 @@
 package dev.factd.raft.storage;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import java.nio.ByteBuffer;
 
 /** A log record: checksum (4 bytes), body length (4), index (8), term (8), type (1) and body. */
@@ -16,21 +12,14 @@ final class EntryCodec {
 
   private EntryCodec() {}
 
-  /** Returns a data entry's payload, or any other entry in SOFAJRaft's encoding. */
-  static ByteBuffer encodeBody(LogEntry entry) {
-    return entry.getType() == EntryType.ENTRY_TYPE_DATA
-        ? entry.getData().slice()
-        : ByteBuffer.wrap(LogEntryV2CodecFactory.getInstance().encoder().encode(entry));
-  }
-
-  static ByteBuffer encodeHeader(LogEntry entry, ByteBuffer body) {
+  static ByteBuffer encodeHeader(LogRecord record) {
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES)
-            .putInt(LENGTH_OFFSET, body.remaining())
-            .putLong(INDEX_OFFSET, entry.getId().getIndex())
-            .putLong(TERM_OFFSET, entry.getId().getTerm())
-            .put(TYPE_OFFSET, (byte) entry.getType().getNumber());
-    return header.putInt(0, computeChecksum(header, body));
+            .putInt(LENGTH_OFFSET, record.body().remaining())
+            .putLong(INDEX_OFFSET, record.index())
+            .putLong(TERM_OFFSET, record.term())
+            .put(TYPE_OFFSET, record.type());
+    return header.putInt(0, computeChecksum(header, record.body()));
   }
 
   /** Returns the body length, or -1 unless it is the header of {@code index} and the body fits. */
@@ -45,21 +34,9 @@ final class EntryCodec {
     return header.getInt(0) == computeChecksum(header, body);
   }
 
-  static boolean isConfiguration(ByteBuffer header) {
-    return header.get(TYPE_OFFSET) == EntryType.ENTRY_TYPE_CONFIGURATION_VALUE;
-  }
-
-  /** Decodes an intact record. {@code body} spans its whole array. */
-  static LogEntry decodeEntry(ByteBuffer header, ByteBuffer body) {
-    if (header.get(TYPE_OFFSET) != EntryType.ENTRY_TYPE_DATA_VALUE) {
-      byte[] encodedEntry = new byte[body.remaining()];
-      body.get(encodedEntry);
-      return LogEntryV2CodecFactory.getInstance().decoder().decode(encodedEntry);
-    }
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    entry.setId(new LogId(header.getLong(INDEX_OFFSET), header.getLong(TERM_OFFSET)));
-    entry.setData(body);
-    return entry;
+  static LogRecord decodeRecord(ByteBuffer header, ByteBuffer body) {
+    return new LogRecord(
+        header.getLong(INDEX_OFFSET), header.getLong(TERM_OFFSET), header.get(TYPE_OFFSET), body);
   }
 
   private static int computeChecksum(ByteBuffer header, ByteBuffer body) {

@@ -52,7 +52,7 @@ public final class FileSnapshotStorage implements SnapshotStorage {
 
   @Override
   public SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
-    return new SnapshotDownload(disk, directory, source, throttle, uri);
+    return new SnapshotFileCopier(disk, directory, source, throttle, uri);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package dev.factd.raft.storage;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * @param hasDamagedCopy whether {@code damaged/} holds files of the group, which is then not new
  */
 public record GroupStorage(
-    TermStorage terms, SnapshotDirectory snapshots, SegmentLogStorage log, boolean hasDamagedCopy) {
+    TermFile terms, SnapshotDirectory snapshots, SegmentLog log, boolean hasDamagedCopy) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
   private static final Pattern DIGIT_PATTERN = Pattern.compile("\\p{Nd}");
 
@@ -79,12 +78,13 @@ public record GroupStorage(
       LogPosition position,
       SnapshotFile.StateWriter state)
       throws IOException {
-    SnapshotMeta meta = Peers.toSnapshotMeta(position, new Membership(members, List.of()));
+    SnapshotMeta meta =
+        StoredMembers.encodeSnapshotMeta(position, new Membership(members, List.of()));
     List<Throwable> errors = new ArrayList<>();
     GroupStorage storage =
         open(new Disk(() -> false, errors::add), dataDirectory, groupId, Long.MAX_VALUE, false);
     try {
-      storage.terms.setTerm(position.term());
+      storage.terms.saveVote(position.term(), TermFile.NO_VOTE);
       storage.snapshots.saveSnapshot(meta, state);
       storage.log.reset(position.index() + 1);
     } finally {
@@ -175,7 +175,7 @@ public record GroupStorage(
 
   private static GroupStorage openVerified(
       Disk disk, Path directory, long segmentBytes, boolean hasDamagedCopy) throws IOException {
-    TermStorage terms = new TermStorage(disk, directory.resolve("term"));
+    TermFile terms = new TermFile(disk, directory.resolve("term"));
     SnapshotDirectory snapshots = new SnapshotDirectory(disk, directory.resolve("snapshot"));
     Path logDirectory = directory.resolve("log");
     Disk.createDirectoriesDurably(logDirectory);
@@ -183,10 +183,10 @@ public record GroupStorage(
     for (Path path : List.of(directory, logDirectory, directory.resolve("snapshot"))) {
       DurableFiles.syncFile(path);
     }
-    if (terms.getTerm() > 0 && !SegmentLogStorage.hasSegment(logDirectory)) {
+    if (terms.getTerm() > 0 && !SegmentLog.hasSegment(logDirectory)) {
       throw new DamagedDataException(logDirectory, "it has no segment");
     }
-    SegmentLogStorage log = new SegmentLogStorage(disk, logDirectory, segmentBytes);
+    SegmentLog log = new SegmentLog(disk, logDirectory, segmentBytes);
     SnapshotFile snapshot = snapshots.getCurrent();
     long snapshotIndex = snapshot == null ? 0 : snapshot.getIndex();
     if (log.getFirstLogIndex() > snapshotIndex + 1) {

@@ -3,7 +3,6 @@ package dev.factd.raft.storage;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.alipay.sofa.jraft.entity.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * One file of consecutive log records. One thread writes; any thread reads.
@@ -73,14 +72,14 @@ final class Segment implements Closeable {
     disk.replaceFile(file, FileFormat.appendChecksum(header).flip());
   }
 
-  /** Verifies every record, and passes the index of each configuration entry to the consumer. */
-  static Segment open(Disk disk, Path file, LongConsumer configurationIndexes) throws IOException {
+  /** Verifies every record, and passes it to {@code visitor}, which must not keep its body. */
+  static Segment open(Disk disk, Path file, Consumer<LogRecord> visitor) throws IOException {
     FileChannel channel = FileChannel.open(file, READ, WRITE);
     try (Arena arena = Arena.ofConfined()) {
       Segment segment = new Segment(disk, file, channel);
       segment.scanRecords(
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer(),
-          configurationIndexes);
+          visitor);
       return segment;
     } catch (IOException e) {
       channel.close();
@@ -88,7 +87,7 @@ final class Segment implements Closeable {
     }
   }
 
-  private void scanRecords(ByteBuffer content, LongConsumer configurationIndexes)
+  private void scanRecords(ByteBuffer content, Consumer<LogRecord> visitor)
       throws DamagedDataException {
     int offset = HEADER_BYTES;
     while (true) {
@@ -106,9 +105,7 @@ final class Segment implements Closeable {
       if (length < 0 || !EntryCodec.isIntact(header, content.slice(bodyOffset, length))) {
         break;
       }
-      if (EntryCodec.isConfiguration(header)) {
-        configurationIndexes.accept(getNextIndex());
-      }
+      visitor.accept(EntryCodec.decodeRecord(header, content.slice(bodyOffset, length)));
       addRecordOffset(offset);
       offset = bodyOffset + length;
     }
@@ -141,18 +138,17 @@ final class Segment implements Closeable {
   }
 
   /** Appends {@code entries} durably. {@code buffer} is empty before and after the call. */
-  void appendEntries(List<LogEntry> entries, ByteBuffer buffer) throws IOException {
+  void appendEntries(List<LogRecord> entries, ByteBuffer buffer) throws IOException {
     long startOffset = endOffset;
-    for (LogEntry entry : entries) {
-      if (entry.getId().getIndex() != getNextIndex()) {
+    for (LogRecord entry : entries) {
+      if (entry.index() != getNextIndex()) {
         throw new IOException(
             String.format(
-                Locale.ROOT, "%s: expected entry %d, got %s", file, getNextIndex(), entry.getId()));
+                Locale.ROOT, "%s: expected entry %d, got %s", file, getNextIndex(), entry.index()));
       }
       addRecordOffset(Math.toIntExact(endOffset + buffer.position()));
-      ByteBuffer body = EntryCodec.encodeBody(entry);
-      writeBuffered(EntryCodec.encodeHeader(entry, body), buffer);
-      writeBuffered(body, buffer);
+      writeBuffered(EntryCodec.encodeHeader(entry), buffer);
+      writeBuffered(entry.body(), buffer);
     }
     flushBuffer(buffer);
     if (endOffset + Long.BYTES > fileSize
@@ -182,7 +178,7 @@ final class Segment implements Closeable {
     syncAndMark();
   }
 
-  LogEntry readEntry(long index) throws IOException {
+  LogRecord readEntry(long index) throws IOException {
     int offset;
     synchronized (this) {
       offset = recordOffsets[(int) (index - firstIndex)];
@@ -193,7 +189,7 @@ final class Segment implements Closeable {
     if (length >= 0) {
       ByteBuffer body = Disk.readFully(file, channel, bodyOffset, length);
       if (EntryCodec.isIntact(header, body)) {
-        return EntryCodec.decodeEntry(header, body);
+        return EntryCodec.decodeRecord(header, body);
       }
     }
     throw createDamageException(index, offset);

@@ -2,7 +2,7 @@ package dev.factd.raft.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -86,7 +86,7 @@ public final class SnapshotDirectory {
   }
 
   /** Renames a complete, durable file to its final name, and deletes what it supersedes. */
-  void publishSnapshot(SnapshotFile file) throws IOException {
+  public void publishSnapshot(SnapshotFile file) throws IOException {
     Path path = resolveSnapshot(file.getIndex());
     DurableFiles.renameFile(file.path(), path);
     current =
@@ -97,11 +97,11 @@ public final class SnapshotDirectory {
   }
 
   /** Keeps {@code file} until the first snapshot after the matching {@link #unpinFile}. */
-  synchronized void pinFile(SnapshotFile file) {
+  public synchronized void pinFile(SnapshotFile file) {
     pinnedFiles.add(file.path());
   }
 
-  synchronized void unpinFile(SnapshotFile file) {
+  public synchronized void unpinFile(SnapshotFile file) {
     pinnedFiles.remove(file.path());
   }
 

@@ -4,28 +4,23 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.storage.SnapshotThrottle;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls a snapshot file from the leader, on the thread that calls {@link #join}. A download that is
- * interrupted, even by a crash, resumes at the end of its file.
+ * Pulls a snapshot file from the leader, on the thread that calls {@link #fetchFile}. A download
+ * that is interrupted, even by a crash, resumes at the end of its file.
  */
-public final class SnapshotDownload extends SnapshotCopier {
+public final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int CHUNK_BYTES = 512 << 10;
   private static final long MAX_UNSYNCED_BYTES = SnapshotFile.SYNC_INTERVAL_BYTES + CHUNK_BYTES;
@@ -36,62 +31,41 @@ public final class SnapshotDownload extends SnapshotCopier {
     CompletableFuture<ByteBuffer> fetchChunk(int nodeId, long index, long offset, int maxBytes);
   }
 
+  /** Identifies a snapshot file on another node. */
+  public record Offer(int nodeId, long index, long fileBytes, int checksum) {}
+
   private final Disk disk;
   private final SnapshotDirectory directory;
   private final ChunkSource source;
-  private final SnapshotThrottle throttle;
-  private final int sourceNodeId;
-  private final long index;
-  private final long fileBytes;
-  private final int checksum;
+  private final LongUnaryOperator throttle;
+  private final Offer offer;
   private volatile boolean isCancelled;
-  private @Nullable SnapshotReader reader;
 
-  SnapshotDownload(
+  /** {@code throttle} returns how many of the requested bytes may be fetched now. */
+  public SnapshotDownload(
       Disk disk,
       SnapshotDirectory directory,
       ChunkSource source,
-      SnapshotThrottle throttle,
-      String uri) {
+      LongUnaryOperator throttle,
+      Offer offer) {
     this.disk = disk;
     this.directory = directory;
     this.source = source;
     this.throttle = throttle;
-    String[] parts = URI.create(uri).getSchemeSpecificPart().split("/", -1);
-    sourceNodeId = Integer.parseInt(parts[0]);
-    index = Long.parseLong(parts[1]);
-    fileBytes = Long.parseLong(parts[2]);
-    checksum = Integer.parseInt(parts[3]);
+    this.offer = offer;
   }
 
-  static String formatUri(int nodeId, SnapshotFile file) {
-    return String.format(
-        Locale.ROOT,
-        "snapshot:%d/%d/%d/%d",
-        nodeId,
-        file.getIndex(),
-        file.fileBytes(),
-        file.checksum());
-  }
-
-  @Override
-  public void start() {}
-
-  @Override
-  public void join() throws InterruptedException {
+  /** Returns the complete and intact file, which is not yet the current snapshot, or null. */
+  public @Nullable SnapshotFile fetchFile() throws InterruptedException {
     try {
-      Path path = directory.prepareDownload(index, checksum);
-      if (downloadTo(path)) {
-        publishIfIntact(path);
-      }
+      Path path = directory.prepareDownload(offer.index(), offer.checksum());
+      return downloadTo(path) ? verifyOrDelete(path) : null;
     } catch (ExecutionException e) {
-      LOG.info("The download of snapshot {} stopped: {}", index, e.getMessage());
+      LOG.info("The download of snapshot {} stopped: {}", offer.index(), e.getMessage());
     } catch (IOException e) {
       disk.reportError(e);
     }
-    if (reader == null) {
-      setError(RaftError.EAGAIN, "The download of snapshot %d is incomplete", index);
-    }
+    return null;
   }
 
   private boolean downloadTo(Path path)
@@ -101,13 +75,14 @@ public final class SnapshotDownload extends SnapshotCopier {
       disk.rewriteRange(path, channel, Math.max(0, offset - MAX_UNSYNCED_BYTES), offset);
       disk.syncData(path, channel);
       long syncedOffset = offset;
-      while (offset < fileBytes && !isCancelled) {
-        int allowedBytes = (int) throttle.throttledByThroughput(CHUNK_BYTES);
+      while (offset < offer.fileBytes() && !isCancelled) {
+        int allowedBytes = (int) throttle.applyAsLong(CHUNK_BYTES);
         if (allowedBytes == 0) {
           Thread.sleep(THROTTLE_POLL_MILLIS);
           continue;
         }
-        ByteBuffer chunk = source.fetchChunk(sourceNodeId, index, offset, allowedBytes).get();
+        ByteBuffer chunk =
+            source.fetchChunk(offer.nodeId(), offer.index(), offset, allowedBytes).get();
         if (!chunk.hasRemaining()) {
           return false;
         }
@@ -123,28 +98,18 @@ public final class SnapshotDownload extends SnapshotCopier {
     }
   }
 
-  private void publishIfIntact(Path path) throws IOException {
+  private @Nullable SnapshotFile verifyOrDelete(Path path) throws IOException {
     try {
-      directory.publishSnapshot(SnapshotFile.verify(path));
-      reader = SnapshotFileReader.openCurrent(directory, sourceNodeId);
+      return SnapshotFile.verify(path);
     } catch (DamagedDataException e) {
-      LOG.warn("Discarding a snapshot from node {}: {}", sourceNodeId, e.getMessage());
+      LOG.warn("Discarding a snapshot from node {}: {}", offer.nodeId(), e.getMessage());
       Files.delete(path);
+      return null;
     }
   }
 
-  @Override
-  public @Nullable SnapshotReader getReader() {
-    return reader;
-  }
-
-  @Override
+  /** Any thread may call it. */
   public void cancel() {
     isCancelled = true;
-  }
-
-  @Override
-  public void close() {
-    cancel();
   }
 }

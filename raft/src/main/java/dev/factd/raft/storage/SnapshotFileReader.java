@@ -3,6 +3,7 @@ package dev.factd.raft.storage;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
+import dev.factd.raft.rpc.Peers;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class SnapshotFileReader extends SnapshotReader {
 
   @Override
   public SnapshotMeta load() {
-    return file.meta();
+    return Peers.convertMeta(file.meta(), SnapshotMeta.parser());
   }
 
   @Override
@@ -40,7 +41,7 @@ public final class SnapshotFileReader extends SnapshotReader {
       isPinned = true;
       directory.pinFile(file);
     }
-    return SnapshotDownload.formatUri(nodeId, file);
+    return SnapshotFileCopier.formatUri(nodeId, file);
   }
 
   @Override

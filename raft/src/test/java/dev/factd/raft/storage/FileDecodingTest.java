@@ -3,9 +3,7 @@ package dev.factd.raft.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -61,21 +59,19 @@ class FileDecodingTest {
   void termIsReadBackUnlessDamaged(
       @ForAll @Positive long term, @ForAll @IntRange(min = -1) int votedFor, @ForAll Random random)
       throws IOException {
-    PeerId candidate = votedFor < 0 ? PeerId.emptyPeer() : Peers.toPeerId(votedFor);
-    new TermStorage(disk, file).setTermAndVotedFor(term, candidate);
-    TermStorage storage = new TermStorage(disk, file);
+    new TermFile(disk, file).saveVote(term, votedFor);
+    TermFile storage = new TermFile(disk, file);
     assertThat(storage.getTerm()).isEqualTo(term);
-    assertThat(storage.getVotedFor()).isEqualTo(candidate);
-    assertThat(storage.getVotedFor().isEmpty()).isEqualTo(votedFor < 0);
+    assertThat(storage.getVotedFor()).isEqualTo(votedFor);
     damageFile(random);
-    assertThatThrownBy(() -> new TermStorage(disk, file)).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> new TermFile(disk, file)).isInstanceOf(DamagedDataException.class);
   }
 
   @Property(seed = "1", tries = 200)
   void arbitraryBytesAreReportedAsDamage(@ForAll byte[] content) throws IOException {
     Files.write(file, content);
     assertThatThrownBy(() -> SnapshotFile.verify(file)).isInstanceOf(DamagedDataException.class);
-    assertThatThrownBy(() -> new TermStorage(disk, file)).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> new TermFile(disk, file)).isInstanceOf(DamagedDataException.class);
     assertThatThrownBy(() -> Segment.open(disk, file, index -> {}))
         .isInstanceOf(DamagedDataException.class);
   }

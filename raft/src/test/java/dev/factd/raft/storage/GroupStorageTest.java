@@ -3,14 +3,12 @@ package dev.factd.raft.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +30,7 @@ class GroupStorageTest {
   @BeforeEach
   void createStorageWithOneEntry() throws IOException {
     storage = GroupStorage.open(disk, directory, GROUP_ID, 1 << 20, true);
-    storage.terms().setTerm(3);
+    storage.terms().saveVote(3, TermFile.NO_VOTE);
     assertThat(appendEntry(1)).isTrue();
   }
 
@@ -58,7 +56,7 @@ class GroupStorageTest {
   @Test
   void termThatARestartReadsAfterAFailedSyncSurvivesARemount() throws IOException {
     disk.isSyncFailing = true;
-    assertThat(storage.terms().setTerm(4)).isFalse();
+    assertThat(storage.terms().saveVote(4, TermFile.NO_VOTE)).isFalse();
     disk.isSyncFailing = false;
     reopenStorage(disk);
 
@@ -165,8 +163,8 @@ class GroupStorageTest {
 
   private void downloadSnapshot(SnapshotFile source) throws IOException, InterruptedException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(source.path()));
-    try (SnapshotDownload download =
-        new SnapshotDownload(
+    try (SnapshotFileCopier download =
+        new SnapshotFileCopier(
             disk,
             storage.snapshots(),
             (_, _, offset, maxBytes) ->
@@ -174,7 +172,7 @@ class GroupStorageTest {
                     content.slice(
                         (int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
             byteCount -> byteCount,
-            SnapshotDownload.formatUri(1, source))) {
+            SnapshotFileCopier.formatUri(1, source))) {
       download.join();
     }
   }
@@ -188,10 +186,11 @@ class GroupStorageTest {
   }
 
   private boolean appendEntry(long index) {
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    entry.setId(new LogId(index, 3));
-    entry.setData(ByteBuffer.wrap(new byte[] {1, 2, 3}));
-    return storage.log().appendEntry(entry);
+    return storage
+        .log()
+        .appendEntries(
+            List.of(
+                new LogRecord(index, 3, LogRecord.DATA, ByteBuffer.wrap(new byte[] {1, 2, 3}))));
   }
 
   private void reopenStorage(Disk nextDisk) throws IOException {

@@ -49,7 +49,7 @@ class SegmentLogStorageTest {
 
   @Property(seed = "1", tries = 25)
   void matchesModelUnderRandomOperations(@ForAll Random random) throws IOException {
-    log = new SegmentLogStorage(disk, directory, SMALL_SEGMENT_BYTES);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES));
     for (int step = 0; step < 30; step++) {
       long lastIndex = log.getLastLogIndex();
       long index = lastIndex - random.nextInt(expectedEntries.size() + 1);
@@ -83,7 +83,7 @@ class SegmentLogStorageTest {
   @Property(seed = "1", tries = 200)
   void changedByteIsReportedOrHarmless(
       @ForAll Random random, @ForAll @IntRange(min = 1, max = 255) int mask) throws IOException {
-    log = new SegmentLogStorage(disk, directory, LARGE_SEGMENT_BYTES);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
     appendBatch(random);
     appendBatch(random);
     byte[] content = readUsedBytes();
@@ -102,7 +102,7 @@ class SegmentLogStorageTest {
   /** A write that was not synced reaches the disk in any parts, but never with its sync marker. */
   @Property(seed = "1", tries = 100)
   void tornBatchLeavesEveryEarlierEntry(@ForAll Random random) throws IOException {
-    log = new SegmentLogStorage(disk, directory, LARGE_SEGMENT_BYTES);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
     appendBatch(random);
     long syncedIndex = log.getLastLogIndex();
     int syncedBytes = readUsedBytes().length - Long.BYTES;
@@ -123,7 +123,7 @@ class SegmentLogStorageTest {
 
   @Example
   void missingSegmentIsReported() throws IOException {
-    log = new SegmentLogStorage(disk, directory, SMALL_SEGMENT_BYTES);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES));
     Random random = new Random(1);
     while (listSegments().size() < 3) {
       appendBatch(random);
@@ -134,7 +134,7 @@ class SegmentLogStorageTest {
 
   @Example
   void damageAfterOpeningIsReportedOnRead() throws IOException {
-    log = new SegmentLogStorage(disk, directory, LARGE_SEGMENT_BYTES);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
     appendBatch(new Random(1));
     reopenLog(LARGE_SEGMENT_BYTES);
     byte[] content = readUsedBytes();
@@ -171,7 +171,7 @@ class SegmentLogStorageTest {
 
   private void reopenLog(int segmentBytes) throws IOException {
     log.shutdown();
-    log = new SegmentLogStorage(disk, directory, segmentBytes);
+    log = new SegmentLogStorage(new SegmentLog(disk, directory, segmentBytes));
   }
 
   private List<Path> listSegments() throws IOException {
