@@ -1,7 +1,7 @@
 package dev.factd.raft.storage;
 
-import dev.factd.raft.stored.SnapshotMeta;
 import dev.factd.experiments.Phase;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

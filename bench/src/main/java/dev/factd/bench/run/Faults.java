@@ -143,6 +143,13 @@ public final class Faults {
 
   /** Acts as the operator if the restart of another voter has overlapped the loss of a disk. */
   private synchronized void admitDirectoryIfBlocked(int nodeId) {
+    if (outages.stream()
+        .filter(outage -> outage.kind() == FaultKind.NODE_DOWN && outage.target() != nodeId)
+        .map(Event.Fault::target)
+        .distinct()
+        .allMatch(this::isReady)) {
+      return;
+    }
     LocalNode node = run.getCluster().getNode(nodeId);
     String reason =
         "no current majority can admit the new data directories of nodes [" + nodeId + "]";
