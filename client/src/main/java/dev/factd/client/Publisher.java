@@ -55,6 +55,7 @@ public final class Publisher {
     this.cluster = cluster;
     this.client = client;
     this.timeout = timeout;
+    ExitFlusher.addPublisher(this);
   }
 
   /** Returns the response to the write of this value, or of the later value that replaced it. */
@@ -118,6 +119,11 @@ public final class Publisher {
     if (error != null) {
       Throwables.throwIfUnchecked(error);
     }
+  }
+
+  /** Returns whether a value is unfinished, or has a failure that no flush has thrown. */
+  boolean needsFlush() {
+    return !valuesByWrite.isEmpty() || failure.get() != null;
   }
 
   /** Returns false if a replacement has kept a value unfinished beyond the timeout. */
