@@ -141,12 +141,23 @@ public final class BackupCommand {
             "New revisions, versions and token terms exceed N, and the clock in microseconds since 1970.")
     private long minBaseVersion;
 
+    @Option(
+        names = "--endpoints",
+        paramLabel = "HOST:PORT,...",
+        defaultValue = "${env:FACTD_ENDPOINTS}",
+        description =
+            "Further addresses at which the original must not run. Default: $FACTD_ENDPOINTS.")
+    private @Nullable String endpoints;
+
     @Override
     public Integer call() throws IOException {
       Restorer restorer =
           new Restorer(outputDirectory, nodes, replicaCount)
               .setSeparateCopy(isSeparateCopy)
               .setMinBaseVersion(minBaseVersion);
+      if (endpoints != null && !endpoints.isBlank()) {
+        restorer.setEndpoints(ClientOptions.of(endpoints).endpoints());
+      }
       Restorer.Result result = restorer.restoreBackup(openBackup(directory), Instant.now());
       StringBuilder text =
           new StringBuilder("Restored " + directory + ": " + formatSummary(result.backup()))

@@ -46,6 +46,7 @@ public final class Restorer {
   private final @Nullable Integer requestedReplicaCount;
   private long minBaseVersion;
   private boolean isSeparateCopy;
+  private List<String> endpoints = List.of();
   private BiFunction<List<NodeInfo>, Long, MemberProbe.Result> probe = MemberProbe::probeNodes;
 
   /** {@code replicaCount} is null to keep that of the backup. */
@@ -70,6 +71,12 @@ public final class Restorer {
   /** A separate copy has a new cluster uid, so no client of the original accepts it. */
   public Restorer setSeparateCopy(boolean isSeparateCopy) {
     this.isSeparateCopy = isSeparateCopy;
+    return this;
+  }
+
+  /** Adds client addresses to probe, because the members may have changed since the backup. */
+  public Restorer setEndpoints(List<String> endpoints) {
+    this.endpoints = endpoints;
     return this;
   }
 
@@ -160,10 +167,23 @@ public final class Restorer {
     MemberProbe.Result result =
         probe.apply(List.copyOf(nodesByAddress.values()), original.getClusterUid());
     if (result.isClusterAlive(original.getVotersList())) {
-      throw new IOException(
-          "the cluster of this backup still runs (%s), and would go on serving its clients; stop its nodes, or give --separate-copy for an independent cluster"
-              .formatted(result.describeRunningNodes()));
+      throw createRunningClusterError(result.describeRunningNodes());
     }
+    List<NodeInfo> unknownNodes =
+        endpoints.stream()
+            .filter(address -> !nodesByAddress.containsKey(address))
+            .map(address -> NodeInfo.newBuilder().setClientAddress(address).build())
+            .toList();
+    List<NodeInfo> readyNodes = probe.apply(unknownNodes, original.getClusterUid()).readyNodes();
+    if (!readyNodes.isEmpty()) {
+      throw createRunningClusterError("at " + readyNodes.getFirst().getClientAddress());
+    }
+  }
+
+  private static IOException createRunningClusterError(String location) {
+    return new IOException(
+        "the cluster of this backup still runs (%s), and would go on serving its clients; stop its nodes, or give --separate-copy for an independent cluster"
+            .formatted(location));
   }
 
   private ClusterLayout createLayout(ClusterLayout original, long base) {

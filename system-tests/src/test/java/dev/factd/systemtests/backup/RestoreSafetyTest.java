@@ -12,6 +12,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.PortReservation;
 import dev.factd.worker.Worker;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -84,7 +85,20 @@ class RestoreSafetyTest {
         LongSummaryStatistics versions = commitFact(cluster);
         assertThat(versions.getMin()).isGreaterThan(highestVersion);
         highestVersion = versions.getMax();
+        assertRestoreIsRefusedThroughEndpoint(cluster.getNode(0).getEndpoint());
       }
+    }
+  }
+
+  /** Neither the backup nor the new nodes have the address {@code endpoint}. */
+  private void assertRestoreIsRefusedThroughEndpoint(String endpoint) throws IOException {
+    try (PortReservation otherPorts = PortReservation.reserveAny(1)) {
+      String otherNodes = LocalCluster.formatNodeAddresses(otherPorts.getBasePort(), 1);
+      assertThat(
+              runRestore(backup, directory.resolve("other"), otherNodes, "--endpoints=" + endpoint)
+                  .assertStatus(1)
+                  .error())
+          .contains("still runs (at " + endpoint);
     }
   }
 
