@@ -1,0 +1,45 @@
+package dev.factd.consensus.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The constants of one replica.
+ *
+ * @param preferredLeader the node that campaigns first
+ * @param electionTimeoutNanos the silence after which a busy group replaces its leader. All other
+ *     intervals of elections and heartbeats derive from it.
+ * @param commitNoticeDelayNanos how long a busy leader waits for entries that can carry a commit
+ * @param batchBytes the size at which a request or a read ends
+ * @param windowBytes the unacknowledged bytes at which a follower gets no further request
+ * @param cacheBytes the size above which durable entries leave the memory, although still needed
+ */
+public record RaftConfig(
+    int groupId,
+    int nodeId,
+    int preferredLeader,
+    long randomSeed,
+    long electionTimeoutNanos,
+    long commitNoticeDelayNanos,
+    int batchBytes,
+    long windowBytes,
+    long cacheBytes) {
+  /** Returns the production values for the {@code batchBytes} of {@code BatchLimit}. */
+  public static RaftConfig createDefault(
+      int groupId,
+      int nodeId,
+      int preferredLeader,
+      long randomSeed,
+      boolean needsCurrentFollowers,
+      int batchBytes) {
+    return new RaftConfig(
+        groupId,
+        nodeId,
+        preferredLeader,
+        randomSeed,
+        MILLISECONDS.toNanos(1_000),
+        MILLISECONDS.toNanos(needsCurrentFollowers ? 0 : 20),
+        batchBytes,
+        8L * batchBytes,
+        16L * batchBytes);
+  }
+}

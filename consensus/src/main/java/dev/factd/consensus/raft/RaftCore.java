@@ -1,0 +1,327 @@
+package dev.factd.consensus.raft;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.MemberSteps;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
+import dev.factd.consensus.raft.RaftMessage.AppendReply;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
+import dev.factd.consensus.raft.RaftMessage.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.Heartbeat;
+import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
+import dev.factd.consensus.raft.RaftMessage.SnapshotOffer;
+import dev.factd.consensus.raft.RaftMessage.TimeoutNow;
+import dev.factd.consensus.raft.RaftMessage.VoteReply;
+import dev.factd.consensus.raft.RaftMessage.VoteRequest;
+import dev.factd.consensus.raft.RaftState.Role;
+import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.ReplicaState;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's Raft, as a state machine without threads, I/O or a clock. One thread makes all
+ * calls. In each iteration it calls {@link #advanceTime}, passes any inputs, calls {@link #flush},
+ * and takes the committed entries. Messages leave only during a flush. See journal/raft-core.md.
+ */
+public final class RaftCore {
+  public static final int NO_NODE = -1;
+
+  private final RaftState state;
+  private final RaftLog log;
+  private final Election election;
+  private final Follower follower;
+  private final LeadershipMonitor monitor;
+  private final CommittedEntries committedEntries;
+  private @Nullable Leader lastLeader;
+
+  /**
+   * Calls neither {@code output} nor {@code rejoin}.
+   *
+   * @param initialMembers the members until the log or the snapshot names any
+   */
+  public RaftCore(
+      RaftConfig config,
+      StoredState stored,
+      Members initialMembers,
+      RaftOutput output,
+      RejoinRule rejoin,
+      long nowNanos) {
+    log = new RaftLog(stored, initialMembers);
+    state = new RaftState(config, stored, log, output, rejoin, nowNanos);
+    election = new Election(state);
+    follower = new Follower(state, election.timer);
+    monitor = new LeadershipMonitor(state, election);
+    committedEntries = new CommittedEntries(log, output);
+  }
+
+  /** {@code nowNanos} is from a monotonic clock with any origin. */
+  public void advanceTime(long nowNanos) {
+    state.timers.advanceTime(nowNanos);
+  }
+
+  /**
+   * Handles timeouts, and emits the effects of all inputs since the last call, with at most one
+   * sync. Returns the delay in nanoseconds after which it must be called even without an input.
+   */
+  public long flush() {
+    state.timers.clearDeadline();
+    if (!isLeader() && election.advanceCampaign()) {
+      lastLeader = new Leader(state);
+    }
+    long unneededIndex = committedEntries.getTakenIndex();
+    Leader leader = findLeader();
+    if (leader != null) {
+      leader.advanceReplication();
+      monitor.checkLeadership(leader);
+      unneededIndex = Math.min(unneededIndex, leader.findUnneededIndex());
+    }
+    state.flushOutput();
+    log.evictEntries(unneededIndex, state.config.cacheBytes());
+    return state.timers.getFlushDelayNanos();
+  }
+
+  public void receiveMessage(int senderId, RaftMessage message) {
+    boolean isFromLeader = senderId == state.leaderId && message.term() == state.getTerm();
+    switch (message) {
+      case AppendRequest request -> follower.handleAppend(senderId, request);
+      case Heartbeat heartbeat -> follower.handleHeartbeat(senderId, heartbeat);
+      case SnapshotOffer offer -> follower.handleOffer(senderId, offer);
+      case VoteRequest request -> election.handleRequest(senderId, request);
+      case CommitNotice notice when isFromLeader -> follower.learnCommit(notice.committed());
+      case TimeoutNow _ when isFromLeader -> election.campaign();
+      case CommitNotice _, TimeoutNow _ -> {}
+      case VoteReply _, AppendReply _, HeartbeatReply _ -> receiveReply(senderId, message);
+    }
+  }
+
+  private void receiveReply(int senderId, RaftMessage message) {
+    if (state.role == Role.FOLLOWER) {
+      return; // A reply to an earlier process must not give an empty disk a term.
+    }
+    if (message instanceof VoteReply reply) {
+      election.handleReply(senderId, reply);
+      return;
+    }
+    state.adoptTerm(message.term());
+    Replicator replicator = findReplicator(senderId);
+    if (replicator == null || message.term() < state.getTerm()) {
+      return;
+    }
+    if (message instanceof AppendReply reply) {
+      replicator.handleReply(reply);
+    } else if (message instanceof HeartbeatReply reply) {
+      replicator.handleReply(reply);
+    }
+  }
+
+  /** Appends an entry as the leader of {@code term}. After a false, that term appends no more. */
+  public boolean propose(long term, byte[] payload) {
+    Leader leader = findLeader();
+    if (leader == null || term != state.getTerm() || !monitor.acceptsEntries()) {
+      return false;
+    }
+    leader.appendPayload(payload);
+    return true;
+  }
+
+  /** Reports that the sync {@code syncId} and all earlier ones have finished. */
+  public void onSynced(long syncId) {
+    state.onSynced(syncId);
+  }
+
+  /** {@code entries} is empty if the first one has been deleted since the request. */
+  public void onEntriesRead(int readerId, List<Entry> entries) {
+    boolean isCurrent = !entries.isEmpty() && log.containsPosition(entries.getLast().getPosition());
+    List<Entry> currentEntries = isCurrent ? entries : List.of();
+    Replicator replicator = findReplicator(readerId);
+    if (readerId == CommittedEntries.READER_ID) {
+      committedEntries.onEntriesRead(currentEntries);
+    } else if (replicator != null) {
+      replicator.onEntriesRead(currentEntries);
+    }
+  }
+
+  /**
+   * Returns the next committed entries, configurations included, through the one that reaches
+   * {@code maxBytes}. They may not be durable here yet. It returns none while it reads them from
+   * the disk.
+   */
+  public List<Entry> takeCommittedEntries(int maxBytes) {
+    return committedEntries.takeEntries(maxBytes);
+  }
+
+  /** Reports a durable snapshot of entries that have been taken. */
+  public void onSnapshotSaved(SnapshotInfo snapshot) {
+    log.recordSnapshot(snapshot);
+  }
+
+  /** Deletes the entries through {@code index}, as far as the snapshot covers them. */
+  public void compactLog(long index) {
+    log.compactThrough(index, state.output);
+  }
+
+  /**
+   * Reports that a downloaded snapshot is durable. Returns whether the state machine must load it,
+   * in which case the committed entries continue after it.
+   */
+  public boolean onSnapshotDownloaded(SnapshotInfo snapshot) {
+    LogPosition position = snapshot.position();
+    boolean isNeeded =
+        position.index() > committedEntries.getTakenIndex() || !log.containsPosition(position);
+    follower.onSnapshotDownloaded(snapshot);
+    if (isNeeded) {
+      committedEntries.continueAfter(position.index());
+    }
+    return isNeeded;
+  }
+
+  public void onSnapshotDownloadFailed() {
+    follower.onSnapshotDownloadFailed();
+  }
+
+  /**
+   * Reports that a node is silent or has ended, until {@link #onPeerUp}. No promise depends on it.
+   */
+  public void onPeerDown(int nodeId) {
+    if (state.downNodeIds.add(nodeId) && nodeId == state.leaderId) {
+      election.timer.onLeaderDown();
+    }
+  }
+
+  public void onPeerUp(int nodeId) {
+    Replicator replicator = findReplicator(nodeId);
+    if (state.downNodeIds.remove(nodeId) && replicator != null) {
+      replicator.onPeerUp();
+    }
+  }
+
+  /** Reports that requests to a node may have been lost. Otherwise a later probe finds that. */
+  public void onConnectionReset(int nodeId) {
+    Replicator replicator = findReplicator(nodeId);
+    if (replicator != null) {
+      replicator.onConnectionReset();
+    }
+  }
+
+  /** Sets the longest round trip to a voter. Timeouts grow with it. */
+  public void setRoundTripNanos(long roundTripNanos) {
+    state.timers.setRoundTripNanos(roundTripNanos);
+  }
+
+  /** See {@link ConsensusGroup#changeMembers}. The previous step need only be committed. */
+  public void changeMembers(Members target) {
+    Leader leader = findLeader();
+    if (leader == null || !leader.mayChangeMembers() || !monitor.acceptsEntries()) {
+      return;
+    }
+    int nodeId = state.config.nodeId();
+    Members current = getMembership().members();
+    Members next = MemberSteps.planNextStep(current, target, nodeId, leader::isCaughtUp);
+    if (!next.voters().contains(nodeId)) {
+      monitor.startTransfer(leader, target.voters());
+    } else if (!next.equals(current)) {
+      leader.startChange(next);
+    }
+  }
+
+  /** See {@link ConsensusGroup#transferLeadership}. A transfer that times out ends the term too. */
+  public void transferLeadership(List<Integer> candidateIds) {
+    Leader leader = findLeader();
+    if (leader != null) {
+      monitor.startTransfer(leader, candidateIds);
+    }
+  }
+
+  /** Starts an election without a pre-vote, if this replica may. A leader so replaces its term. */
+  public void campaign() {
+    election.campaign();
+  }
+
+  /** Raises the term to {@code term}, as a follower, if it is lower. */
+  public void adoptTerm(long term) {
+    state.adoptTerm(term);
+  }
+
+  /** Replaces the members outside the log, until it has a configuration of this term or later. */
+  public void forceMembers(Members members) {
+    log.configurations.forceMembership(new Membership(members, List.of()), state.getTerm());
+    state.becomeFollower();
+  }
+
+  public ReplicaState readState() {
+    Set<Integer> earlierVoters = new TreeSet<>();
+    log.configurations
+        .listFrom(committedEntries.getTakenIndex())
+        .headMap(log.configurations.getLastIndex())
+        .values()
+        .forEach(membership -> earlierVoters.addAll(membership.listAllVoters()));
+    return new ReplicaState(
+        getTerm(),
+        isLeader() || state.role == Role.CANDIDATE,
+        getLastPosition(),
+        getMembership(),
+        earlierVoters);
+  }
+
+  /** Returns the voter sets of the configurations from {@code reportedIndex} to the log's end. */
+  public Quorum getQuorum(long reportedIndex) {
+    return Quorum.createDistinct(
+        log.configurations.listFrom(reportedIndex).values().stream()
+            .flatMap(membership -> membership.listVoterSets().stream())
+            .toList());
+  }
+
+  public long getTerm() {
+    return state.getTerm();
+  }
+
+  public boolean isLeader() {
+    return state.role == Role.LEADER;
+  }
+
+  /** Returns the leader of the current term, or {@link #NO_NODE}. */
+  public int getLeaderId() {
+    return state.leaderId;
+  }
+
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  /** Returns the last committed index that every member has, as far as this replica knows. */
+  public long getReplicatedIndex() {
+    return state.replicatedIndex;
+  }
+
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  /** Returns the last configuration, committed or not. It is the same object until a change. */
+  public Membership getMembership() {
+    return state.getMembership();
+  }
+
+  /** Returns the configuration at {@code index}, which must not be compacted. */
+  public Membership getMembership(long index) {
+    return log.configurations.listFrom(index).firstEntry().getValue();
+  }
+
+  /** Counts the leaderships that ended because a majority got the heartbeats, but no entries. */
+  public long getEntryLossCount() {
+    return monitor.getEntryLossCount();
+  }
+
+  private @Nullable Leader findLeader() {
+    return isLeader() ? lastLeader : null;
+  }
+
+  private @Nullable Replicator findReplicator(int nodeId) {
+    Leader leader = findLeader();
+    return leader == null ? null : leader.findReplicator(nodeId);
+  }
+}

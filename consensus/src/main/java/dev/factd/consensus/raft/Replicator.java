@@ -1,0 +1,263 @@
+package dev.factd.consensus.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.raft.RaftMessage.AppendReply;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
+import dev.factd.consensus.raft.RaftMessage.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.Heartbeat;
+import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
+import dev.factd.consensus.raft.RaftMessage.SnapshotOffer;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Sends a leader's log to one member. No timeout repeats entries, since a slow link may still carry
+ * them. An empty request, the <i>probe</i>, follows them instead, and is rejected if they were
+ * lost.
+ */
+final class Replicator {
+  private static final long LEARNER_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** After this many losses without progress, the link is taken to drop all entries. */
+  private static final int MAX_LOSS_COUNT = 3;
+
+  final int nodeId;
+  private final RaftState state;
+  private final RaftLog log;
+  private final Timers timers;
+  private final Leader leader;
+  private final SendWindow window = new SendWindow();
+
+  // Invariant: matchIndex < nextIndex <= log.getLastIndex() + 1.
+  private long matchIndex;
+  private long nextIndex;
+
+  /** Replies to earlier requests are outdated: the member may have lost its disk since. */
+  private long minSequence;
+
+  /** Whether entries wait until the member has accepted a probe or a snapshot. */
+  private boolean isProbing;
+
+  private boolean isReading;
+  private long sentCommitIndex;
+
+  /** The value of {@link Leader#getAppendedBytes} from which a learner's batch is full. */
+  private long fullBatchBytes;
+
+  private long batchDeadlineNanos;
+  private long noticeDeadlineNanos;
+  private long probeDeadlineNanos;
+  private long lastRequestNanos;
+  private long lastHeartbeatNanos;
+  private long unansweredSinceNanos = Timers.NEVER;
+  private int lossCount;
+  private long firstLossNanos;
+
+  /** Assumes that the member has all entries but the last. */
+  Replicator(int nodeId, RaftState state, Leader leader) {
+    this.nodeId = nodeId;
+    this.state = state;
+    this.leader = leader;
+    log = state.log;
+    timers = state.timers;
+    nextIndex = log.getLastIndex();
+    minSequence = leader.takeSequence();
+    lastHeartbeatNanos = timers.getNanos();
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  boolean isResponsive() {
+    return timers.getNanos() - unansweredSinceNanos < timers.getTimeoutNanos();
+  }
+
+  /** Returns whether the member stores entries promptly, and lacks at most the newest ones. */
+  boolean isCaughtUp() {
+    return isResponsive()
+        && !state.downNodeIds.contains(nodeId)
+        && !isProbing
+        && matchIndex >= log.configurations.getLastIndex()
+        && (nextIndex > log.getCommitIndex() || fullBatchBytes > 0)
+        && timers.getNanos() - window.getOldestSentNanos() < timers.getTimeoutNanos() / 2;
+  }
+
+  boolean isLosingEntries() {
+    return lossCount >= MAX_LOSS_COUNT
+        && timers.getNanos() - firstLossNanos >= timers.getTimeoutNanos();
+  }
+
+  void handleReply(AppendReply reply) {
+    unansweredSinceNanos = Timers.NEVER;
+    if (reply.sequence() < minSequence) {
+      return;
+    }
+    if (!reply.isAccepted()) {
+      restartAfter(log.findLastPossibleMatch(reply.position()));
+    } else if (log.containsPosition(reply.position())) {
+      minSequence = reply.sequence();
+      isProbing = false;
+      if (reply.position().index() > matchIndex) {
+        matchIndex = reply.position().index();
+        nextIndex = Math.max(nextIndex, matchIndex + 1);
+        window.releaseThrough(matchIndex);
+        lossCount = 0;
+        postponeProbe();
+      }
+    }
+  }
+
+  void handleReply(HeartbeatReply reply) {
+    unansweredSinceNanos = Timers.NEVER;
+    // The member's log has gone back, or this reply is late. A probe tells which.
+    if (!isProbing
+        && matchIndex == nextIndex - 1
+        && (reply.lastEntry().index() < matchIndex || !log.containsPosition(reply.lastEntry()))) {
+      isProbing = true;
+    }
+  }
+
+  void onConnectionReset() {
+    if (!isProbing && matchIndex < nextIndex - 1) {
+      probeDeadlineNanos = 0;
+    }
+  }
+
+  void onPeerUp() {
+    probeDeadlineNanos = 0;
+  }
+
+  private void restartAfter(long index) {
+    if (window.getByteCount() > 0 && lossCount++ == 0) {
+      firstLossNanos = timers.getNanos();
+    }
+    matchIndex = Math.min(matchIndex, index);
+    nextIndex = index + 1;
+    window.releaseThrough(Long.MAX_VALUE);
+    minSequence = leader.takeSequence();
+    isProbing = true;
+    probeDeadlineNanos = 0;
+    fullBatchBytes = 0;
+  }
+
+  void onEntriesRead(List<Entry> entries) {
+    isReading = false;
+    if (!entries.isEmpty() && entries.getFirst().index() == nextIndex && maySendEntries()) {
+      sendEntries(entries);
+    }
+  }
+
+  void sendDueMessages() {
+    if (!isProbing && nextIndex <= log.getBaseIndex()) {
+      restartAfter(nextIndex - 1);
+    }
+    while (maySendEntries() && !isReading && isBatchDue()) {
+      int maxBytes = state.config.batchBytes();
+      if (nextIndex >= log.getFirstCachedIndex()) {
+        sendEntries(log.copyCachedEntries(nextIndex, log.getLastIndex(), maxBytes));
+      } else {
+        isReading = true;
+        state.output.readEntries(nodeId, nextIndex, log.getFirstCachedIndex() - 1, maxBytes);
+      }
+    }
+    if ((isProbing || matchIndex < nextIndex - 1) && timers.pollDeadline(probeDeadlineNanos)) {
+      sendProbe();
+    }
+    if (!isProbing
+        && getUsableCommitIndex() > sentCommitIndex
+        && timers.pollDeadline(noticeDeadlineNanos)) {
+      sentCommitIndex = getUsableCommitIndex();
+      noticeDeadlineNanos = timers.getNanos() + state.config.commitNoticeDelayNanos();
+      state.sendMessage(
+          nodeId, new CommitNotice(state.getTerm(), log.getPosition(sentCommitIndex)));
+    }
+    if (timers.pollDeadline(getHeartbeatDeadlineNanos())) {
+      sendHeartbeat();
+    }
+  }
+
+  private long getUsableCommitIndex() {
+    return Math.min(log.getCommitIndex(), nextIndex - 1);
+  }
+
+  private boolean maySendEntries() {
+    return !isProbing
+        && nextIndex > log.getBaseIndex()
+        && nextIndex <= log.getLastIndex()
+        && window.getByteCount() < state.config.windowBytes();
+  }
+
+  private boolean isBatchDue() {
+    return state.isVoter(nodeId)
+        || leader.getAppendedBytes() >= fullBatchBytes
+        || timers.pollDeadline(batchDeadlineNanos);
+  }
+
+  private void sendEntries(List<Entry> entries) {
+    if (window.getByteCount() == 0) {
+      postponeProbe();
+    }
+    window.addRequest(entries, timers.getNanos());
+    sendRequest(entries);
+    batchDeadlineNanos = timers.getNanos() + LEARNER_DELAY_NANOS;
+    fullBatchBytes =
+        nextIndex > log.getLastIndex()
+            ? leader.getAppendedBytes() + ConsensusGroup.LEARNER_BATCH_BYTES
+            : 0;
+  }
+
+  private void sendRequest(List<Entry> entries) {
+    LogPosition previous = log.getPosition(nextIndex - 1);
+    state.sendMessage(
+        nodeId,
+        new AppendRequest(
+            state.getTerm(), leader.takeSequence(), previous, entries, log.getCommitIndex()));
+    nextIndex += entries.size();
+    sentCommitIndex = getUsableCommitIndex();
+    lastRequestNanos = timers.getNanos();
+  }
+
+  private void sendProbe() {
+    if (nextIndex > log.getBaseIndex()) {
+      sendRequest(List.of());
+    } else {
+      SnapshotInfo snapshot = Objects.requireNonNull(log.getSnapshot());
+      state.sendMessage(
+          nodeId, new SnapshotOffer(state.getTerm(), leader.takeSequence(), snapshot));
+      lastRequestNanos = timers.getNanos();
+    }
+    postponeProbe();
+    timers.addDeadline(probeDeadlineNanos);
+  }
+
+  private void postponeProbe() {
+    probeDeadlineNanos =
+        timers.getNanos() + timers.getHeartbeatNanos(state.downNodeIds.contains(nodeId));
+  }
+
+  private boolean isIdle() {
+    return timers.getNanos() - lastRequestNanos >= timers.getTimeoutNanos();
+  }
+
+  /** The long interval follows only a heartbeat that has announced it and was answered. */
+  private long getHeartbeatDeadlineNanos() {
+    boolean isIdleAnnounced =
+        lastHeartbeatNanos - lastRequestNanos >= timers.getTimeoutNanos()
+            && unansweredSinceNanos == Timers.NEVER;
+    return lastHeartbeatNanos
+        + timers.getHeartbeatNanos(isIdleAnnounced || state.downNodeIds.contains(nodeId));
+  }
+
+  private void sendHeartbeat() {
+    LogPosition committed = log.getPosition(log.getCommitIndex());
+    state.sendMessage(
+        nodeId, new Heartbeat(state.getTerm(), committed, state.replicatedIndex, isIdle()));
+    lastHeartbeatNanos = timers.getNanos();
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, lastHeartbeatNanos);
+    timers.addDeadline(getHeartbeatDeadlineNanos());
+  }
+}
