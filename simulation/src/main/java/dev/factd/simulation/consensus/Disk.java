@@ -3,6 +3,8 @@ package dev.factd.simulation.consensus;
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.raft.RaftCore;
+import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.wire.ClusterLayout;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.TreeSet;
 
 /** The durable state of one node, by group id. A new disk is empty. */
 public final class Disk {
-  final Map<Integer, RaftLog> logs = new TreeMap<>();
+  final Map<Integer, GroupFiles> logs = new TreeMap<>();
   final Set<Integer> quarantinedGroupIds = new TreeSet<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
@@ -28,6 +30,15 @@ public final class Disk {
   public void addRestoredGroup(int groupId, Members members, ByteString state) {
     long base = layout.getRestoreRevision();
     Membership membership = new Membership(members, List.of());
+    if (RaftSettings.USES_RAFT_CORE) {
+      ReplicaFiles files = new ReplicaFiles();
+      files.saveTerm(base, RaftCore.NO_NODE);
+      files.saveSnapshot(
+          new SnapshotInfo(new LogPosition(base, base), membership, state.size(), state.hashCode()),
+          state);
+      logs.put(groupId, files);
+      return;
+    }
     RaftLog log = new RaftLog(membership);
     log.term = base;
     log.putSnapshot(new RaftLog.Snapshot(new LogPosition(base, base), membership, state));

@@ -13,14 +13,14 @@ import java.util.function.Consumer;
 final class Election {
   private static final int MAX_CAMPAIGNS_WITHOUT_PRE_VOTE = 5;
 
-  private final Replica replica;
+  private final LegacyReplica replica;
   private final int nodeId;
   private final RaftLog log;
   private final Set<Integer> votes = new HashSet<>();
   private long deadlineNanos;
   private int campaignsSinceLeaderCount;
 
-  Election(Replica replica) {
+  Election(LegacyReplica replica) {
     this.replica = replica;
     this.nodeId = replica.getNodeId();
     this.log = replica.log;
@@ -97,7 +97,7 @@ final class Election {
     long term = log.term + 1;
     LogPosition lastPosition = log.getLastPosition();
     replica.adoptTerm(term);
-    replica.role = Replica.Role.CANDIDATE;
+    replica.role = LegacyReplica.Role.CANDIDATE;
     log.votedFor = nodeId;
     resetDeadline();
     votes.clear();
@@ -105,7 +105,7 @@ final class Election {
     handleVote(nodeId, term);
   }
 
-  private void sendToOtherVoters(Consumer<Replica> handler) {
+  private void sendToOtherVoters(Consumer<LegacyReplica> handler) {
     for (int voter : log.getLastMembership().listAllVoters()) {
       if (voter != nodeId) {
         replica.sendMessage(voter, handler);
@@ -154,13 +154,13 @@ final class Election {
   }
 
   private void handleVote(int voterId, long term) {
-    if (replica.role == Replica.Role.CANDIDATE
+    if (replica.role == LegacyReplica.Role.CANDIDATE
         && term == log.term
         && votes.add(voterId)
         && isMajority(votes)) {
       replica.trace("leads in term " + term);
       replica.consensus.checkLeader(replica.getGroupId(), term, nodeId);
-      replica.role = Replica.Role.LEADER;
+      replica.role = LegacyReplica.Role.LEADER;
       campaignsSinceLeaderCount = 0;
       replica.replicator.startTerm();
     }

@@ -21,11 +21,11 @@ final class Follower {
     }
   }
 
-  private final Replica replica;
+  private final LegacyReplica replica;
   private final int nodeId;
   private final RaftLog log;
 
-  Follower(Replica replica) {
+  Follower(LegacyReplica replica) {
     this.replica = replica;
     this.nodeId = replica.getNodeId();
     this.log = replica.log;

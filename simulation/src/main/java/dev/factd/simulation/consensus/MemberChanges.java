@@ -8,11 +8,11 @@ import java.util.List;
 
 /** A leader's changes of the group's members. */
 final class MemberChanges {
-  private final Replica replica;
+  private final LegacyReplica replica;
   private final int nodeId;
   private final RaftLog log;
 
-  MemberChanges(Replica replica) {
+  MemberChanges(LegacyReplica replica) {
     this.replica = replica;
     this.nodeId = replica.getNodeId();
     this.log = replica.log;

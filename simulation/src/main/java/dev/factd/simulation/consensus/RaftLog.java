@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one replica. */
-final class RaftLog {
+final class RaftLog implements GroupFiles {
   static final int NO_VOTE = -1;
 
   /** An entry without a payload starts a term or changes the members. */
@@ -39,7 +39,8 @@ final class RaftLog {
     }
   }
 
-  RaftLog copyLog() {
+  @Override
+  public RaftLog copyFiles() {
     RaftLog copy = new RaftLog(snapshot.membership);
     copy.term = term;
     copy.votedFor = votedFor;

@@ -23,12 +23,12 @@ final class Replicator {
     long caughtUpUntilNanos;
   }
 
-  private final Replica replica;
+  private final LegacyReplica replica;
   private final int nodeId;
   private final RaftLog log;
   private final Map<Integer, Progress> followers = new TreeMap<>();
 
-  Replicator(Replica replica) {
+  Replicator(LegacyReplica replica) {
     this.replica = replica;
     this.nodeId = replica.getNodeId();
     this.log = replica.log;

@@ -46,7 +46,7 @@ public final class SimulatedConsensus {
 
   final Scheduler scheduler;
   final RaftSettings settings;
-  private final Network network;
+  final Network network;
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
   // The replicas that a running node has quarantined, and has not opened again.
   private final Set<Address> quarantinedAddresses = new HashSet<>();
@@ -155,13 +155,28 @@ public final class SimulatedConsensus {
           Executor executor) {
         groups.putIfAbsent(
             groupId, new Group(knownMembers.members(), new ArrayList<>(), new HashMap<>()));
-        Membership initialMembership = new Membership(knownMembers.members(), List.of());
-        RaftLog log =
-            getDisk(nodeId).logs.computeIfAbsent(groupId, _ -> new RaftLog(initialMembership));
-        log.setInitialMembership(initialMembership);
         SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
-        Replica replica =
-            new Replica(
+        Map<Integer, GroupFiles> logs = getDisk(nodeId).logs;
+        if (RaftSettings.USES_RAFT_CORE) {
+          ReplicaFiles files =
+              (ReplicaFiles) logs.computeIfAbsent(groupId, _ -> new ReplicaFiles());
+          CoreReplica replica =
+              new CoreReplica(
+                  SimulatedConsensus.this, nodeId, groupId, files, loop, stateMachine, executor);
+          process.addCrashListener(replica::onCrash);
+          registerReplica(replica);
+          replica.start(
+              knownMembers,
+              preferredLeader,
+              takeOverride(groupId),
+              neverOpenedGroupIds.remove(groupId));
+          return replica;
+        }
+        Membership initialMembership = new Membership(knownMembers.members(), List.of());
+        RaftLog log = (RaftLog) logs.computeIfAbsent(groupId, _ -> new RaftLog(initialMembership));
+        log.setInitialMembership(initialMembership);
+        LegacyReplica replica =
+            new LegacyReplica(
                 SimulatedConsensus.this,
                 nodeId,
                 groupId,
@@ -170,16 +185,20 @@ public final class SimulatedConsensus {
                 loop,
                 takeOverride(groupId),
                 () -> new Applier(scheduler, settings, log, loop, stateMachine, executor));
-        Address address = new Address(nodeId, groupId);
-        replicas.put(address, replica);
-        quarantinedAddresses.remove(address);
-        process.addCrashListener(() -> replicas.remove(address));
-        openListener.accept(replica);
+        registerReplica(replica);
         if (neverOpenedGroupIds.remove(groupId)) {
           replica.rejoin.markNewGroup();
         }
         replica.start(preferredLeader == nodeId);
         return replica;
+      }
+
+      private void registerReplica(Replica replica) {
+        Address address = new Address(nodeId, replica.getGroupId());
+        replicas.put(address, replica);
+        quarantinedAddresses.remove(address);
+        process.addCrashListener(() -> replicas.remove(address));
+        openListener.accept(replica);
       }
     };
   }
@@ -205,7 +224,7 @@ public final class SimulatedConsensus {
     if (mayHaveLostEntries) {
       return replicas.values().stream()
           .filter(replica -> replica.getGroupId() == groupId && replica.isLeader())
-          .map(replica -> replica.log.getMembership(replica.getCommitIndex()).getEffectiveMembers())
+          .map(Replica::getCommittedMembers)
           .findFirst()
           .orElse(new Members(List.of(), List.of()));
     }
@@ -242,7 +261,7 @@ public final class SimulatedConsensus {
     Disk copy = new Disk();
     copy.layout = getDisk(nodeId).layout;
     copy.quarantinedGroupIds.addAll(getDisk(nodeId).quarantinedGroupIds);
-    getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyLog()));
+    getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyFiles()));
     return copy;
   }
 
@@ -280,7 +299,7 @@ public final class SimulatedConsensus {
       ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
       PositionReply reply =
           new PositionReply(query.id(), state, true, false, false, false, Set.of());
-      sendMessage(nodeId, queryingId, groupId, sender -> sender.rejoin.onReply(nodeId, reply));
+      sendMessage(nodeId, queryingId, groupId, sender -> sender.receiveReply(nodeId, reply));
     }
   }
 

@@ -107,6 +107,11 @@ public final class Network {
     router.repeatTicks();
   }
 
+  /** Returns whether the probes of {@code observerId} get no reply from {@code targetId}. */
+  public boolean isSilent(int observerId, int targetId) {
+    return getRouter(observerId).isSilent(targetId);
+  }
+
   NodeRouter getRouter(int nodeId) {
     return Objects.requireNonNull(routers.get(nodeId));
   }

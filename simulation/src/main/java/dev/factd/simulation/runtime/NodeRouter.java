@@ -25,6 +25,10 @@ final class NodeRouter implements RouteTable.Links {
     loop.schedule(RouteTable.TICK_MILLIS * MILLISECOND, this::repeatTicks);
   }
 
+  boolean isSilent(int targetId) {
+    return routes.isSilent(targetId);
+  }
+
   void sendMessage(int targetId, int channel, Runnable delivery) {
     sendThrough(routes.selectNextHop(targetId), targetId, channel, delivery);
   }

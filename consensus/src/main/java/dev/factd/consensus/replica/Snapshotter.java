@@ -1,0 +1,152 @@
+package dev.factd.consensus.replica;
+
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.raft.RaftCore;
+import dev.factd.consensus.raft.SnapshotInfo;
+import dev.factd.consensus.rejoin.Membership;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Saves, downloads and loads snapshots, one at a time, and deletes the log that they cover. */
+final class Snapshotter {
+  /** Each threshold is raised by a random fraction up to this, so that replicas differ. */
+  private static final double MAX_JITTER = 0.5;
+
+  private final RaftCore core;
+  private final ReplicaStorage storage;
+  private final StateMachine stateMachine;
+  private final Applier applier;
+  private final Executor inputs;
+  private final long minLogBytes;
+  private final SplittableRandom random;
+
+  private long snapshotIndex;
+  private long compactedIndex;
+  private long dueAppliedBytes;
+  private boolean isBusy;
+  private boolean isRequested;
+  private @Nullable Runnable queuedDownload;
+
+  /** {@code inputs} runs a task that changes the core, unless the replica has stopped. */
+  Snapshotter(
+      ReplicaOptions options,
+      RaftCore core,
+      ReplicaStorage storage,
+      StateMachine stateMachine,
+      Applier applier,
+      Executor inputs) {
+    this.core = core;
+    this.storage = storage;
+    this.stateMachine = stateMachine;
+    this.applier = applier;
+    this.inputs = inputs;
+    minLogBytes = options.minSnapshotLogBytes();
+    random = new SplittableRandom(options.config().randomSeed());
+    startInterval();
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Makes the next applied entry cause a snapshot. Returns false if one is under way already. */
+  boolean requestSnapshot() {
+    if (isRequested || isBusy) {
+      return false;
+    }
+    isRequested = true;
+    return true;
+  }
+
+  void saveAndCompactIfDue() {
+    if (compactedIndex < snapshotIndex && core.getReplicatedIndex() >= snapshotIndex) {
+      compactLog();
+    }
+    LogPosition position = applier.getPosition();
+    boolean isDue = isRequested || applier.getAppliedBytes() > dueAppliedBytes;
+    if (isDue && !isBusy && position.index() > snapshotIndex && !RecoveryEpoch.isDue(position)) {
+      isBusy = true;
+      Membership membership = core.getMembership(position.index());
+      applier.queueCall(() -> saveSnapshot(position, membership));
+    }
+  }
+
+  private void saveSnapshot(LogPosition position, Membership membership) {
+    storage.saveSnapshot(
+        position,
+        membership,
+        stateMachine.captureSnapshot(),
+        snapshot -> inputs.execute(() -> onSaved(snapshot)));
+  }
+
+  private void onSaved(SnapshotInfo snapshot) {
+    core.onSnapshotSaved(snapshot);
+    // A member that lags keeps at most the log since the previous snapshot alive.
+    compactLog();
+    finishOperation(snapshot);
+  }
+
+  void downloadSnapshot(int nodeId, SnapshotInfo snapshot) {
+    if (isBusy) {
+      queuedDownload = () -> downloadSnapshot(nodeId, snapshot);
+    } else if (snapshot.position().index() <= snapshotIndex) {
+      core.onSnapshotDownloadFailed();
+    } else {
+      isBusy = true;
+      storage.downloadSnapshot(
+          nodeId, snapshot, isStored -> inputs.execute(() -> onDownloaded(snapshot, isStored)));
+    }
+  }
+
+  private void onDownloaded(SnapshotInfo snapshot, boolean isStored) {
+    if (!isStored) {
+      isBusy = false;
+      core.onSnapshotDownloadFailed();
+    } else if (core.onSnapshotDownloaded(snapshot)) {
+      loadSnapshot(snapshot);
+    } else {
+      finishOperation(snapshot);
+    }
+  }
+
+  void loadSnapshot(SnapshotInfo snapshot) {
+    isBusy = true;
+    applier.waitForSnapshot(snapshot);
+    storage.loadSnapshot(
+        stateMachine,
+        applier::queueCall,
+        installer -> inputs.execute(() -> onLoaded(snapshot, installer)));
+  }
+
+  private void onLoaded(SnapshotInfo snapshot, Runnable installer) {
+    applier.installSnapshot(snapshot, installer);
+    finishOperation(snapshot);
+  }
+
+  private void finishOperation(SnapshotInfo snapshot) {
+    snapshotIndex = snapshot.position().index();
+    isBusy = false;
+    isRequested = false;
+    startInterval();
+    Runnable download = queuedDownload;
+    queuedDownload = null;
+    if (download != null) {
+      download.run();
+    }
+  }
+
+  private void compactLog() {
+    compactedIndex = snapshotIndex;
+    core.compactLog(snapshotIndex);
+  }
+
+  /** A log as large as the state bounds both the write amplification and the replay. */
+  private void startInterval() {
+    double intervalBytes = (double) Math.max(minLogBytes, storage.getStateBytes());
+    dueAppliedBytes =
+        applier.getAppliedBytes() + (long) (intervalBytes * (1 + random.nextDouble(MAX_JITTER)));
+  }
+}

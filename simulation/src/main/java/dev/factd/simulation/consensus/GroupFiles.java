@@ -1,0 +1,6 @@
+package dev.factd.simulation.consensus;
+
+/** The durable state of one replica. */
+interface GroupFiles {
+  GroupFiles copyFiles();
+}

@@ -1,0 +1,200 @@
+package dev.factd.simulation.consensus;
+
+import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.raft.Entry;
+import dev.factd.consensus.raft.SnapshotInfo;
+import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.replica.ReplicaStorage;
+import dev.factd.core.api.EventLoop;
+import dev.factd.simulation.runtime.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * A disk whose writes become durable only at the end of a sync. A crash keeps a random prefix of
+ * the others, which may end within one append: the production log's checksums turn a torn write
+ * into that. Each operation is as slow as a message, so a faulty network also stalls disks for
+ * seconds.
+ */
+final class SimulatedStorage implements ReplicaStorage {
+  private static final long DOWNLOAD_TIMEOUT_NANOS = SECOND;
+
+  private final SimulatedConsensus consensus;
+  private final Scheduler scheduler;
+  private final ReplicaFiles files;
+  private final EventLoop loop;
+  private final SimulatedLinks links;
+  private final ArrayDeque<Runnable> unsyncedWrites = new ArrayDeque<>();
+  private long durableWriteCount;
+  private long lastSyncEndNanos;
+  private long finishedDownloadCount;
+  private boolean isClosed;
+
+  SimulatedStorage(
+      SimulatedConsensus consensus, ReplicaFiles files, EventLoop loop, SimulatedLinks links) {
+    this.consensus = consensus;
+    this.scheduler = consensus.scheduler;
+    this.files = files;
+    this.loop = loop;
+    this.links = links;
+  }
+
+  /** Ends all changes of the files, as a power loss does. */
+  void loseUnsyncedWrites() {
+    if (!isClosed) {
+      persistWrites(durableWriteCount + scheduler.getRandom().nextInt(unsyncedWrites.size() + 1));
+      isClosed = true;
+    }
+  }
+
+  @Override
+  public void saveTerm(long term, int votedFor) {
+    unsyncedWrites.add(() -> files.saveTerm(term, votedFor));
+  }
+
+  @Override
+  public void appendEntries(List<Entry> entries) {
+    entries.forEach(entry -> unsyncedWrites.add(() -> files.appendEntry(entry)));
+  }
+
+  @Override
+  public void truncateSuffix(long lastKeptIndex) {
+    unsyncedWrites.add(() -> files.truncateSuffix(lastKeptIndex));
+  }
+
+  @Override
+  public void truncatePrefix(long firstKeptIndex) {
+    unsyncedWrites.add(() -> files.truncatePrefix(firstKeptIndex));
+  }
+
+  @Override
+  public void resetLog(LogPosition position) {
+    unsyncedWrites.add(() -> files.resetLog(position));
+  }
+
+  @Override
+  public void syncWrites(Runnable callback) {
+    long writeCount = durableWriteCount + unsyncedWrites.size();
+    long nowNanos = scheduler.getTimeNanos();
+    lastSyncEndNanos =
+        Math.max(lastSyncEndNanos + 1, nowNanos + consensus.network.drawDelayNanos());
+    scheduler.schedule(
+        lastSyncEndNanos - nowNanos,
+        () -> {
+          if (!isClosed) {
+            persistWrites(writeCount);
+            loop.execute(callback);
+          }
+        });
+  }
+
+  private void persistWrites(long writeCount) {
+    for (; durableWriteCount < writeCount; durableWriteCount++) {
+      unsyncedWrites.remove().run();
+    }
+  }
+
+  @Override
+  public void readEntries(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    List<Entry> entries = files.readEntries(firstIndex, lastIndex, maxBytes);
+    loop.schedule(consensus.network.drawDelayNanos(), () -> callback.accept(entries));
+  }
+
+  // No simulated operator reads the copy.
+  @Override
+  public void saveOrphanedCopy(LogPosition lastEntry) {}
+
+  @Override
+  public void saveSnapshot(
+      LogPosition position,
+      Membership membership,
+      StateMachine.Snapshot capture,
+      Consumer<SnapshotInfo> callback) {
+    loop.schedule(
+        scheduler.drawLogUniform(100 * MICROSECOND, 300 * MILLISECOND),
+        () -> {
+          ByteString state = Snapshots.writeSnapshot(capture);
+          SnapshotInfo snapshot =
+              new SnapshotInfo(position, membership, state.size(), state.hashCode());
+          storeSnapshot(snapshot, state, () -> callback.accept(snapshot));
+        });
+  }
+
+  @Override
+  public void downloadSnapshot(int nodeId, SnapshotInfo snapshot, Consumer<Boolean> callback) {
+    long downloadIndex = finishedDownloadCount;
+    loop.schedule(
+        DOWNLOAD_TIMEOUT_NANOS + links.getTransferNanos(snapshot.fileBytes()),
+        () -> {
+          if (tryFinishDownload(downloadIndex)) {
+            callback.accept(false);
+          }
+        });
+    links.fetchSnapshot(
+        nodeId,
+        snapshot,
+        state -> {
+          if (!tryFinishDownload(downloadIndex)) {
+            return;
+          }
+          if (state == null) {
+            callback.accept(false);
+          } else {
+            storeSnapshot(snapshot, state, () -> callback.accept(true));
+          }
+        });
+  }
+
+  private boolean tryFinishDownload(long downloadIndex) {
+    if (downloadIndex != finishedDownloadCount) {
+      return false;
+    }
+    finishedDownloadCount++;
+    return true;
+  }
+
+  private void storeSnapshot(SnapshotInfo snapshot, ByteString state, Runnable callback) {
+    if (!isClosed) {
+      files.saveSnapshot(snapshot, state);
+      loop.execute(callback);
+    }
+  }
+
+  @Override
+  public void loadSnapshot(
+      StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback) {
+    List<Runnable> releases = new ArrayList<>();
+    try {
+      Runnable installer = stateMachine.readSnapshot(files.getState().newInput(), releases::add);
+      releases.forEach(releaser::execute);
+      // A replica that has released its state has none for as long as a load may take.
+      long delayNanos =
+          releases.isEmpty() ? 0 : scheduler.drawLogUniform(10 * MILLISECOND, 300 * MILLISECOND);
+      loop.schedule(delayNanos, () -> callback.accept(installer));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Returns 0, so that snapshots stay frequent however large the state is. */
+  @Override
+  public long getStateBytes() {
+    return 0;
+  }
+
+  // CoreReplica has already released the files, because a successor may open them at once.
+  @Override
+  public void close(boolean shouldDeleteFiles) {}
+}
