@@ -529,12 +529,9 @@ class HeapBudgetTest {
       Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
       long firstIndex = leader.getLastPosition().index();
 
-      // The barrier outlasts the arrival of all results.
-      context.network.holdMessages(TestCluster.matchNode(SHARD_LEADER));
+      // The results of one message share a barrier round.
       List<CompletableFuture<Outcome>> outcomes =
-          jobs.stream().map(job -> worker.sendResult(createLargeResult(job))).toList();
-      context.runFor(20);
-      context.network.releaseMessages();
+          worker.sendResults(jobs.stream().map(HeapBudgetTest::createLargeResult).toList());
       outcomes.forEach(context::waitFor);
 
       assertThat(leader.getLastPosition().index() - firstIndex).isEqualTo(expectedEntryCount);

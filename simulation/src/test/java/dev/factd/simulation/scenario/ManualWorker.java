@@ -117,9 +117,15 @@ final class ManualWorker {
 
   /** Sends one batch for each job, all in one message. The outcomes are in order of arrival. */
   List<CompletableFuture<Outcome>> startCommits(List<Job> jobs) {
+    return sendResults(
+        jobs.stream().map(job -> job.createResultRequest(job.runProgram(), false)).toList());
+  }
+
+  /** Merges {@code results} into one message. The outcomes are in order of arrival. */
+  List<CompletableFuture<Outcome>> sendResults(List<WorkRequest> results) {
     WorkRequest.Builder request = WorkRequest.newBuilder();
-    for (Job job : jobs) {
-      request.mergeFrom(job.createResultRequest(job.runProgram(), false));
+    for (WorkRequest result : results) {
+      request.mergeFrom(result);
       outcomes.add(new CompletableFuture<>());
     }
     stream.sendRequest(request.build());

@@ -190,7 +190,8 @@ class SplitTest {
 
       ScanFactsRequest.Builder request = ScanFactsRequest.newBuilder().setIncludeHints(true);
       do {
-        ScanFactsResponse page = context.callWithRetries(api -> api.scanFacts(request.build()));
+        // The limit is for one call, and callWithRetries can send two.
+        ScanFactsResponse page = context.waitFor(context.getApi(0).scanFacts(request.build()));
         assertThat(replyBytes.sumThenReset()).isLessThan(9 << 20);
         page.getFactsList().forEach(fact -> scannedKeys.add(fact.getDefinition().getKey()));
         request.setCursor(page.getNextCursor());
