@@ -87,9 +87,14 @@ class HistoryCheckTest {
   void positionOfAnotherTermReachesNoHandler(boolean isRelayed) throws Exception {
     var stub = connect("0.10.44", isRelayed);
     var stream = stub.streamWrites();
-    stream.write(WriteRequests.newBuilder().addRequests(WRITE).build());
 
-    assertThatThrownBy(stream::read).hasMessageContainingAll("UNAVAILABLE", "lacks revision 10");
+    // The refusal may arrive before the write.
+    assertThatThrownBy(
+            () -> {
+              stream.write(WriteRequests.newBuilder().addRequests(WRITE).build());
+              stream.read();
+            })
+        .hasMessageContainingAll("UNAVAILABLE", "lacks revision 10");
     assertThatThrownBy(() -> stub.write(WRITE)).hasMessageContaining("lacks revision 10");
     assertThat(writeCount).hasValue(0);
   }
