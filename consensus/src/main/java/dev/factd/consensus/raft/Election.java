@@ -119,8 +119,11 @@ final class Election {
   }
 
   private boolean grantPreVote(int candidateId, VoteRequest request) {
+    if (candidateId == state.leaderId && request.term() > state.getTerm()) {
+      timer.onLeaderDown(); // It has stepped down.
+    }
     if (request.term() <= state.getTerm()
-        || (timer.hasLiveLeader() && candidateId != state.leaderId)
+        || timer.hasLiveLeader()
         || !request.lastEntry().isAtLeast(findRequiredEntry())) {
       return false;
     }

@@ -24,6 +24,7 @@ final class ElectionTimer {
   private final SplittableRandom random;
   private long deadlineNanos;
   private long leaderExpiryNanos;
+  private boolean hasGrantedPreVote;
 
   // Both count since this replica last knew a leader.
   private int preVoteCount;
@@ -54,6 +55,7 @@ final class ElectionTimer {
 
   void onLeaderContact(boolean isIdle) {
     preVoteCount = 0;
+    hasGrantedPreVote = false;
     electionCount = 0;
     leaderExpiryNanos = timers.getNanos() + timers.getLeaderTimeoutNanos(isIdle);
     deadlineNanos = leaderExpiryNanos + random.nextLong(timers.getHeartbeatNanos(false));
@@ -77,21 +79,27 @@ final class ElectionTimer {
 
   /** The first retries are quick, because a voter may not yet have noticed its leader's failure. */
   void onPreVoteStart() {
+    hasGrantedPreVote = false;
     long delayNanos = timers.getTimeoutNanos() >> Math.max(1, 4 - preVoteCount++);
     deadlineNanos = timers.getNanos() + timers.getRoundTripNanos() + addJitter(delayNanos);
   }
 
+  /** Only the first grant delays a campaign, since the candidate may never get its replies. */
   void onPreVoteGranted() {
-    postponeCampaign(
-        addJitter(timers.getHeartbeatNanos(false))
-            + timers.getRoundTripNanos()
-            + getBackoffNanos());
+    if (!hasGrantedPreVote) {
+      hasGrantedPreVote = true;
+      postponeCampaign(
+          addJitter(timers.getHeartbeatNanos(false))
+              + timers.getRoundTripNanos()
+              + getBackoffNanos());
+    }
   }
 
   /** This replica has voted, for itself or another. */
   void onVote() {
     electionCount++;
     preVoteCount = 0;
+    hasGrantedPreVote = false;
     restartElectionTimeout();
   }
 

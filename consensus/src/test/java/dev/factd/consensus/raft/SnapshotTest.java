@@ -1,0 +1,106 @@
+package dev.factd.consensus.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Members;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+  private static final long EPOCH = 1_000_000_000_000_000L;
+
+  @Test
+  void followerWithAFullWindowCatchesUpAfterACompaction() {
+    TestGroup group = startWithCompactedLeader();
+
+    group.runFor(200);
+    group.proposeEntries(0, 20, 200);
+
+    group.assertConverged();
+    assertThat(group.getReplica(2).disk.snapshot).isEqualTo(group.getReplica(0).disk.snapshot);
+  }
+
+  @Test
+  void followerSurvivesACrashAfterEachStepOfAnInstallation() {
+    for (int stepCount = 0; stepCount < 10; stepCount++) {
+      TestGroup group = startWithCompactedLeader();
+      group.advanceTime(MILLISECONDS.toNanos(200));
+      for (int step = 0; step < stepCount; step++) {
+        group.runStep();
+      }
+
+      group.getReplica(2).restart();
+      group.proposeEntries(0, 1, 10);
+      group.runFor(500);
+
+      group.assertConverged();
+    }
+  }
+
+  @Test
+  void lateDownloadKeepsTheEntriesThatFollowIt() {
+    TestGroup group = startWithCompactedLeader();
+    TestReplica follower = group.getReplica(2);
+    follower.isDiskPaused = true;
+    group.runFor(200);
+    Runnable download = follower.pendingReads.remove();
+    follower.isDiskPaused = false;
+    group.runElection(1);
+    group.assertConverged();
+
+    download.run();
+
+    group.assertConverged();
+    assertThat(follower.core.getLastPosition()).isEqualTo(group.getCore(1).getLastPosition());
+  }
+
+  @Test
+  void snapshotOfAnEpochReplacesEntriesThatARecoveryHasLost() {
+    TestGroup group = TestGroup.startGroup(3, 3);
+    group.isolateNodes(2);
+    group.proposeEntries(0, 3, 10);
+    group.isolateNodes(0);
+    group.getCore(2).adoptTerm(EPOCH - 1);
+    group.getCore(2).forceMembers(new Members(List.of(2), List.of(1)));
+    group.checker.forgetCommits();
+    group.runElection(2);
+    assertThat(group.getReplica(2).applied).isEqualTo(new LogPosition(EPOCH, 2));
+    assertThat(group.getReplica(1).applied).isEqualTo(new LogPosition(1, 4));
+
+    startEpoch(group.getReplica(2));
+    group.runFor(3_000);
+
+    group.assertConverged();
+    assertThat(group.getReplica(1).applied.index()).isEqualTo(EPOCH + 1);
+  }
+
+  @Test
+  void replicaThatHelpsToStartALaterEpochStopsSupportingItsOwn() {
+    TestGroup group = TestGroup.startGroup(3, 3);
+    startEpoch(group.getReplica(2));
+    group.getCore(1).adoptTerm(EPOCH);
+
+    group.runElection(1);
+
+    assertThat(group.getReplica(2).raisedLowerBound).isEqualTo(new LogPosition(EPOCH + 1, 2));
+  }
+
+  private static void startEpoch(TestReplica replica) {
+    replica.disk.snapshot =
+        new SnapshotInfo(new LogPosition(EPOCH, EPOCH), replica.core.getMembership(), 0, 0);
+    replica.restart();
+  }
+
+  /** Node 2 has missed the entries that node 0 has compacted. Node 1 still has them. */
+  private static TestGroup startWithCompactedLeader() {
+    TestGroup group = TestGroup.startGroup(3, 3);
+    group.isolateNodes(2);
+    group.proposeEntries(0, 20, 200);
+    group.getReplica(0).saveSnapshot(0);
+    group.runUntilIdle();
+    group.healNetwork();
+    return group;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.factd.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.LogPosition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** A disk whose writes stay pending until the test completes them. */
+final class TestDisk {
+  final ArrayDeque<Runnable> pendingWrites = new ArrayDeque<>();
+  final TreeMap<Long, Entry> entries = new TreeMap<>();
+  long term;
+  int votedFor = RaftCore.NO_NODE;
+  SnapshotInfo snapshot;
+
+  void completeWrites(int maxCount) {
+    for (int count = Math.min(maxCount, pendingWrites.size()); count > 0; count--) {
+      pendingWrites.remove().run();
+    }
+  }
+
+  void appendEntry(Entry entry) {
+    if (!entries.isEmpty()) {
+      assertThat(entry.index()).isEqualTo(entries.lastKey() + 1);
+    }
+    entries.put(entry.index(), entry);
+  }
+
+  long getSnapshotIndex() {
+    return snapshot == null ? 0 : snapshot.position().index();
+  }
+
+  boolean hasEntry(LogPosition position) {
+    Entry entry = entries.get(position.index());
+    return position.index() <= getSnapshotIndex()
+        || (entry != null && entry.term() == position.term());
+  }
+
+  List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+    List<Entry> result = new ArrayList<>();
+    for (long index = firstIndex, bytes = 0;
+        index <= lastIndex && bytes < maxBytes && entries.containsKey(index);
+        index++) {
+      result.add(entries.get(index));
+      bytes += result.getLast().getByteCount();
+    }
+    return result;
+  }
+
+  /** Loses the pending writes, and returns what a restarted replica finds. */
+  StoredState recoverState() {
+    pendingWrites.clear();
+    long snapshotIndex = getSnapshotIndex();
+    Entry covered = entries.get(snapshotIndex);
+    if (!entries.isEmpty()
+        && entries.firstKey() <= snapshotIndex
+        && (covered == null || covered.term() != snapshot.position().term())) {
+      entries.clear();
+    }
+    List<LogPosition> termStarts = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      if (termStarts.isEmpty() || termStarts.getLast().term() != entry.term()) {
+        termStarts.add(entry.getPosition());
+      }
+    }
+    return new StoredState(
+        term,
+        votedFor,
+        snapshot,
+        termStarts,
+        entries.isEmpty() ? snapshotIndex : entries.lastKey(),
+        entries.values().stream().filter(entry -> entry.membership() != null).toList());
+  }
+}
