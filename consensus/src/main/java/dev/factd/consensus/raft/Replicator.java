@@ -117,7 +117,7 @@ final class Replicator {
     if (!isProbing
         && matchIndex == nextIndex - 1
         && (reply.lastEntry().index() < matchIndex || !log.containsPosition(reply.lastEntry()))) {
-      isProbing = true;
+      sendProbe();
     }
   }
 

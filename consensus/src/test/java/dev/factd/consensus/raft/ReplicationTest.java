@@ -40,6 +40,16 @@ class ReplicationTest {
   }
 
   @Test
+  void lateHeartbeatReplyDelaysNoEntry() {
+    group.proposeEntries(0, 1, 10);
+    group.getCore(0).receiveMessage(1, new RaftMessage.HeartbeatReply(1, new LogPosition(1, 1)));
+
+    group.proposeEntries(0, 1, 10);
+
+    group.assertConverged();
+  }
+
+  @Test
   void majorityDoesNotCommitAnEntryOfAnEarlierTerm() {
     group.isolateNodes(0);
     group.proposeEntries(0, 1, TestGroup.WINDOW_BYTES);
