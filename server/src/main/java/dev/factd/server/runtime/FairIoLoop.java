@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a task that resubmits itself in bounded steps would delay barrier messages for that long.
  */
 public final class FairIoLoop extends SingleThreadIoEventLoop {
-  private static final long TASK_QUANTUM_NANOS = 200_000;
+  static final long TASK_QUANTUM_NANOS = 200_000;
 
   private long quantumEndNanos;
   private boolean hasRunTask;

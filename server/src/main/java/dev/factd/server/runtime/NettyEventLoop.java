@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and never fail.
 public class NettyEventLoop implements EventLoop {
   /** A flood of urgent tasks must not starve the others. */
-  private static final int MAX_URGENT_RUN_COUNT = 8;
+  static final int MAX_URGENT_RUN_COUNT = 8;
 
   private final EventExecutor executor;
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();

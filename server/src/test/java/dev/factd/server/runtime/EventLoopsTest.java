@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.launcher.JavaProcess;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +55,52 @@ final class EventLoopsTest {
         });
     assertThat(isDone.join()).isTrue();
     assertThat(names).hasSize(101).startsWith("urgent").endsWith("urgent");
+  }
+
+  @Test
+  void endOfIterationComesWhileTasksAndHooksResubmitThemselves() {
+    EventLoop loop = loops.getShardLoop(0);
+    CompletableFuture<Boolean> isDone = new CompletableFuture<>();
+    resubmitUntilDone(loop, isDone);
+    loop.execute(() -> loop.executeAtIterationEnd(() -> isDone.complete(true)));
+    assertThat(isDone.join()).isTrue();
+
+    CompletableFuture<Boolean> isNestedDone = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.executeAtIterationEnd(
+                () -> loop.executeAtIterationEnd(() -> isNestedDone.complete(true))));
+    assertThat(isNestedDone.join()).isTrue();
+  }
+
+  @Test
+  void shardKeepsTheOrderOfItsTasksWhenItChangesItsThread() {
+    ShardThreads threads = new ShardThreads(2, new LoopTimer(GlobalEventExecutor.INSTANCE));
+    Set<Thread> usedThreads = ConcurrentHashMap.newKeySet();
+    List<List<Integer>> sequences = List.of(new ArrayList<>(), new ArrayList<>());
+    List<Integer> expected = IntStream.range(0, 1_000).boxed().toList();
+    List<CompletableFuture<?>> completions = new ArrayList<>();
+    for (int number : expected) {
+      for (int shard = 0; shard < sequences.size(); shard++) {
+        List<Integer> sequence = sequences.get(shard);
+        Runnable task =
+            () -> {
+              usedThreads.add(Thread.currentThread());
+              LockSupport.parkNanos(100_000);
+              sequence.add(number);
+            };
+        completions.add(CompletableFuture.runAsync(task, threads.getShardLoop(shard)));
+      }
+    }
+    completions.forEach(CompletableFuture::join);
+    threads
+        .listStartedThreads()
+        .forEach(
+            thread ->
+                thread.shutdownGracefully(50, 5_000, TimeUnit.MILLISECONDS).awaitUninterruptibly());
+
+    assertThat(sequences).containsOnly(expected);
+    assertThat(usedThreads).hasSize(2);
   }
 
   @Test
