@@ -65,7 +65,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
                 READ_TIMEOUT_MILLIS, HEARTBEAT_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS));
   }
 
-  final void sendHello(Channel channel, Lane lane) throws IOException {
+  final void sendHello(Channel channel, Lane lane, int threadIndex) throws IOException {
     Hello hello =
         new Hello(
             config.clusterId(),
@@ -73,7 +73,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
             config.nodeId(),
             incarnations.getAnnouncement(),
             lane,
-            config.advertisedAddress());
+            config.advertisedAddress(),
+            threadIndex);
     channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
     isHelloSent = true;
   }

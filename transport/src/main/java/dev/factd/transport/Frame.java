@@ -15,6 +15,7 @@ record Frame(int channel, byte[] payload) {
   static final int HEARTBEAT_CHANNEL = 1;
   static final int RELAY_CHANNEL = 2;
   static final int PROBE_CHANNEL = 3;
+  static final int THREAD_INDEX_CHANNEL = 4;
 
   int getEncodedSize() {
     return HEADER_BYTES + payload.length;

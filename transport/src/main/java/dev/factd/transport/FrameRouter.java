@@ -117,6 +117,20 @@ final class FrameRouter implements RouteTable.Links {
     }
   }
 
+  /** Returns false if the direct link to the thread of {@code groupId} is not usable. */
+  boolean trySendToGroup(int targetId, int groupId, Frame frame) {
+    Peer peer = peers.getPeer(targetId);
+    return peer != null
+        && peer.isConnected()
+        && routes.selectNextHop(targetId) == targetId
+        && !droppedNodeIds.contains(targetId)
+        && peer.getGroupLinks().trySendFrame(groupId, frame, getDelayNanos(targetId));
+  }
+
+  private long getDelayNanos(int peerId) {
+    return delayedNodeIds.isEmpty() || delayedNodeIds.contains(peerId) ? delayNanos : 0;
+  }
+
   private void sendThrough(int nextHopId, int targetId, Lane lane, Frame frame) {
     sendOnLink(
         nextHopId,
@@ -131,8 +145,7 @@ final class FrameRouter implements RouteTable.Links {
   private void sendOnLink(int peerId, Lane lane, Frame frame) {
     Peer peer = peers.getPeer(peerId);
     if (peer != null && !droppedNodeIds.contains(peerId)) {
-      boolean isDelayed = delayedNodeIds.isEmpty() || delayedNodeIds.contains(peerId);
-      peer.getLink(lane).sendFrame(frame, isDelayed ? delayNanos : 0);
+      peer.getLink(lane).sendFrame(frame, getDelayNanos(peerId));
     }
   }
 
@@ -168,6 +181,13 @@ final class FrameRouter implements RouteTable.Links {
         routes.receiveProbe(originId, previousHopId, probe);
       } else if (estimate != null) {
         estimate.recordReply(-probe.tick(), currentTick.get());
+      }
+      return;
+    }
+    if (frame.channel() == Frame.THREAD_INDEX_CHANNEL) {
+      Peer peer = peers.getPeer(originId);
+      if (peer != null) {
+        peer.getGroupLinks().receiveIndexes(frame.payload());
       }
       return;
     }

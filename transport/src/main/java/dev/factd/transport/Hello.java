@@ -18,19 +18,33 @@ record Hello(
     int senderId,
     Announcement announcement,
     Lane lane,
-    String advertisedAddress) {
+    String advertisedAddress,
+    int threadIndex) {
+  /** The {@code threadIndex} of a lane's connection, as opposed to one of {@link GroupLinks}. */
+  static final int NO_THREAD = -1;
+
   /** Covers the framing and the messages of all channels. */
   static final int WIRE_FORMAT_VERSION = 4;
 
   static final int MAX_BYTES = 1024 + Announcement.MAX_BYTES;
   private static final int MAGIC = 0x66616374;
 
+  Hello(
+      String clusterId,
+      long clusterUid,
+      int senderId,
+      Announcement announcement,
+      Lane lane,
+      String advertisedAddress) {
+    this(clusterId, clusterUid, senderId, announcement, lane, advertisedAddress, NO_THREAD);
+  }
+
   Incarnation getIncarnation() {
     return announcement.sender();
   }
 
   Hello withAnnouncement(Announcement newer) {
-    return new Hello(clusterId, clusterUid, senderId, newer, lane, advertisedAddress);
+    return new Hello(clusterId, clusterUid, senderId, newer, lane, advertisedAddress, threadIndex);
   }
 
   byte[] encode() throws IOException {
@@ -44,6 +58,7 @@ record Hello(
     output.write(announcement.encode());
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
+    output.writeByte(threadIndex);
     return bytes.toByteArray();
   }
 
@@ -69,12 +84,22 @@ record Hello(
       throw new ProtocolException("invalid node id " + senderId + " or lane " + laneIndex);
     }
     String advertisedAddress = input.readUTF();
+    int threadIndex = input.readByte();
+    if (threadIndex < NO_THREAD || threadIndex >= GroupThreads.MAX_COUNT) {
+      throw new ProtocolException("invalid thread index " + threadIndex);
+    }
     try {
       Addresses.parseAddress(advertisedAddress);
     } catch (IllegalArgumentException e) {
       throw new ProtocolException(e.getMessage());
     }
     return new Hello(
-        clusterId, clusterUid, senderId, announcement, Lane.values()[laneIndex], advertisedAddress);
+        clusterId,
+        clusterUid,
+        senderId,
+        announcement,
+        Lane.values()[laneIndex],
+        advertisedAddress,
+        threadIndex);
   }
 }

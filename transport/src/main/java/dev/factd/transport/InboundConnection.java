@@ -25,13 +25,17 @@ final class InboundConnection extends Connection {
       verifyIsNotReplaced(hello);
     } catch (ProtocolException e) {
       // The answer makes a replaced process exit, and a new one raise its generation.
-      sendHello(channel, hello.lane());
+      sendHello(channel, hello.lane(), hello.threadIndex());
       throw e;
     }
     peers.verifyProcess(hello);
     peers.addInboundConnection(hello.senderId(), hello.advertisedAddress());
     channel.closeFuture().addListener(_ -> peers.removeInboundConnection(hello.senderId()));
-    if (hello.lane() == Lane.BARRIER) {
+    GroupThreads threads = transport.groupThreads().get();
+    if (hello.threadIndex() != Hello.NO_THREAD && threads != null) {
+      peers.countGroupConnection(channel);
+      moveToLoop(channel, threads.getThread(hello.threadIndex()), hello);
+    } else if (hello.lane() == Lane.BARRIER) {
       moveToLoop(channel, transport.barrierLoop(), hello);
     } else {
       completeHandshake(channel, hello);
@@ -39,10 +43,16 @@ final class InboundConnection extends Connection {
   }
 
   private void completeHandshake(Channel channel, Hello hello) throws IOException {
-    sendHello(channel, hello.lane());
+    sendHello(channel, hello.lane(), hello.threadIndex());
     Peer peer = peers.getPeer(hello.senderId());
     if (peer != null && hello.senderId() < transport.config().nodeId()) {
-      peer.getLink(hello.lane()).shareConnection(channel, hello.getIncarnation().processId());
+      OutboundLink link =
+          hello.threadIndex() == Hello.NO_THREAD
+              ? peer.getLink(hello.lane())
+              : peer.getGroupLinks().getLink(hello.threadIndex());
+      if (link != null) {
+        link.shareConnection(channel, hello.getIncarnation().processId());
+      }
     }
   }
 
@@ -62,7 +72,7 @@ final class InboundConnection extends Connection {
   /** Answers, so that the other node can log the mismatch too. */
   @Override
   void onForeignHello(Channel channel, Hello hello) throws IOException {
-    sendHello(channel, hello.lane());
+    sendHello(channel, hello.lane(), hello.threadIndex());
   }
 
   @Override

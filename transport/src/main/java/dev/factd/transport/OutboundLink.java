@@ -16,10 +16,14 @@ import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one lane to one peer connected. Its loop owns its state; any thread may call it. */
+/**
+ * Keeps one lane to one peer connected, or connects one of {@link GroupLinks} once. Its loop owns
+ * its state; any thread may call it.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures.
 final class OutboundLink {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -32,7 +36,9 @@ final class OutboundLink {
   private final TransportContext transport;
   private final Peer peer;
   private final Lane lane;
+  private final int threadIndex;
   private final EventLoop loop;
+  private final AtomicBoolean isStarted = new AtomicBoolean();
 
   /** Set from the end of the handshake until the connection closes. */
   private volatile @Nullable Session session;
@@ -46,17 +52,31 @@ final class OutboundLink {
   private volatile boolean isClosed;
 
   OutboundLink(TransportContext transport, Peer peer, Lane lane) {
+    this(
+        transport,
+        peer,
+        lane,
+        Hello.NO_THREAD,
+        lane == Lane.BARRIER ? transport.barrierLoop() : transport.ioLoops().next());
+  }
+
+  OutboundLink(TransportContext transport, Peer peer, Lane lane, int threadIndex, EventLoop loop) {
     this.transport = transport;
     this.peer = peer;
     this.lane = lane;
-    this.loop = lane == Lane.BARRIER ? transport.barrierLoop() : transport.ioLoops().next();
+    this.threadIndex = threadIndex;
+    this.loop = loop;
   }
 
+  /** Only the first call has an effect. */
   void start() {
-    resolveAddress();
+    if (!isStarted.get() && isStarted.compareAndSet(false, true)) {
+      resolveAddress();
+    }
   }
 
-  void sendFrame(Frame frame, long delayNanos) {
+  /** Returns false if the link is disconnected. */
+  boolean sendFrame(Frame frame, long delayNanos) {
     Session own = session;
     if (own != null) {
       Session shared = sharedSession.get();
@@ -64,6 +84,7 @@ final class OutboundLink {
           shared != null && shared.processId == own.processId ? shared.queue : own.queue;
       queue.addFrame(frame, delayNanos, lane == Lane.BARRIER);
     }
+    return own != null;
   }
 
   /** Sends on {@code inboundChannel}, which {@code processId} has opened, until it closes. */
@@ -83,8 +104,14 @@ final class OutboundLink {
     return own != null && own.processId != processId;
   }
 
+  private boolean isGroupLink() {
+    return threadIndex != Hello.NO_THREAD;
+  }
+
   private Session createSession(Channel connectedChannel, long processId) {
-    if (lane == Lane.BULK) {
+    if (isGroupLink()) {
+      connectedChannel.closeFuture().addListener(_ -> peer.getGroupLinks().onLinkFailure(this));
+    } else if (lane == Lane.BULK) {
       connectedChannel
           .closeFuture()
           .addListener(_ -> peer.getBulkFailures().recordFailure(System.nanoTime()));
@@ -173,6 +200,10 @@ final class OutboundLink {
   }
 
   private void scheduleReconnect() {
+    if (isGroupLink()) {
+      peer.getGroupLinks().onLinkFailure(this);
+      return;
+    }
     if (session != null) {
       session = null;
       backoffMillis = 0;
@@ -191,7 +222,7 @@ final class OutboundLink {
 
     @Override
     public void channelActive(ChannelHandlerContext context) throws IOException {
-      sendHello(context.channel(), lane);
+      sendHello(context.channel(), lane, threadIndex);
     }
 
     @Override
@@ -203,7 +234,12 @@ final class OutboundLink {
       verifyIsNotReplaced(hello);
       transport.incarnations().recordProcess(hello.senderId(), hello.getIncarnation());
       session = createSession(connectedChannel, hello.getIncarnation().processId());
-      peer.onLaneConnected();
+      if (lane == Lane.CONTROL) {
+        peer.getGroupLinks().reset();
+      }
+      if (!isGroupLink()) {
+        peer.onLaneConnected();
+      }
     }
 
     @Override

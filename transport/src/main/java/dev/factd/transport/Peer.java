@@ -15,6 +15,7 @@ final class Peer {
   private final int nodeId;
   private final InetSocketAddress address;
   private final List<OutboundLink> links;
+  private final GroupLinks groupLinks;
   private final BulkFailures bulkFailures = new BulkFailures();
   private volatile boolean isConnected;
   private int connectedLaneCount;
@@ -24,6 +25,7 @@ final class Peer {
     this.transport = transport;
     this.nodeId = nodeId;
     this.address = address;
+    this.groupLinks = new GroupLinks(transport, this);
     this.links =
         Arrays.stream(Lane.values()).map(lane -> new OutboundLink(transport, this, lane)).toList();
   }
@@ -34,6 +36,10 @@ final class Peer {
 
   InetSocketAddress getAddress() {
     return address;
+  }
+
+  GroupLinks getGroupLinks() {
+    return groupLinks;
   }
 
   BulkFailures getBulkFailures() {
@@ -59,6 +65,7 @@ final class Peer {
 
   void close() {
     links.forEach(OutboundLink::close);
+    groupLinks.close();
     reportDisconnection();
   }
 

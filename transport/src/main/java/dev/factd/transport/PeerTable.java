@@ -2,6 +2,7 @@ package dev.factd.transport;
 
 import dev.factd.transport.incarnation.Incarnation;
 import dev.factd.transport.incarnation.IncarnationTable;
+import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ final class PeerTable {
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> inboundConnectionCounts = new HashMap<>();
   private final Map<Integer, InetSocketAddress> configuredAddresses = new HashMap<>();
+  private final AtomicInteger groupConnectionCount = new AtomicInteger();
   private boolean isClosed;
   private volatile Set<Integer> configuredIds = Set.of();
 
@@ -86,6 +89,15 @@ final class PeerTable {
 
   int getConfiguredCount() {
     return configuredIds.size();
+  }
+
+  void countGroupConnection(Channel acceptedChannel) {
+    groupConnectionCount.incrementAndGet();
+    var _ = acceptedChannel.closeFuture().addListener(_ -> groupConnectionCount.decrementAndGet());
+  }
+
+  int getGroupConnectionCount() {
+    return groupConnectionCount.get();
   }
 
   synchronized void setAddresses(Map<Integer, String> addresses) {

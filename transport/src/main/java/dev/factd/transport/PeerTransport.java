@@ -15,17 +15,21 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +44,7 @@ public final class PeerTransport implements Closeable {
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
   /** Channels range from this to 255. Lower ones belong to the transport. */
-  public static final int FIRST_CHANNEL = 4;
+  public static final int FIRST_CHANNEL = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
 
@@ -97,6 +101,7 @@ public final class PeerTransport implements Closeable {
             barrierLoop,
             new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
+            new AtomicReference<>(),
             new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true),
             new CopyOnWriteArrayList<>(),
             new AtomicLong(),
@@ -159,7 +164,7 @@ public final class PeerTransport implements Closeable {
 
   /** Returns the number of connections that the nodes with an address open to this one. */
   public int getExpectedConnectionCount() {
-    return peers.getConfiguredCount() * Lane.values().length;
+    return peers.getConfiguredCount() * Lane.values().length + peers.getGroupConnectionCount();
   }
 
   public int getNodeId() {
@@ -230,9 +235,27 @@ public final class PeerTransport implements Closeable {
     router.sendFrame(nodeId, lane, new Frame(channel, payload));
   }
 
-  /** Like {@link #send} on the bulk lane, for a message to the peer's replica of a group. */
+  /** Like {@link #sendToGroup(int, int, Lane, int, byte[])}, with the bulk lane. */
   public void sendToGroup(int nodeId, int groupId, int channel, byte[] payload) {
-    send(nodeId, Lane.BULK, channel, payload);
+    sendToGroup(nodeId, groupId, Lane.BULK, channel, payload);
+  }
+
+  /**
+   * Like {@link #send}, but the peer normally reads the message on the thread that runs {@code
+   * groupId} there. {@code fallbackLane} carries it while that thread has no connection, and a
+   * message may overtake others when the connection changes.
+   */
+  public void sendToGroup(int nodeId, int groupId, Lane fallbackLane, int channel, byte[] payload) {
+    checkChannel(channel);
+    if (payload.length > MAX_PAYLOAD_BYTES
+        || !router.trySendToGroup(nodeId, groupId, new Frame(channel, payload))) {
+      send(nodeId, fallbackLane, channel, payload);
+    }
+  }
+
+  /** Call it before {@link #start}. */
+  public void setGroupThreads(GroupThreads threads) {
+    context.groupThreads().set(threads);
   }
 
   /** Sets the least time between two writes to a connection. The barrier lane is exempt. */
@@ -272,9 +295,14 @@ public final class PeerTransport implements Closeable {
 
   /** A frame that a loop admitted before a fence must reach its handler before the fence counts. */
   private void waitForDeliveries() {
+    List<EventExecutor> loops = new ArrayList<>(List.of(context.barrierLoop()));
+    context.ioLoops().forEach(loops::add);
+    GroupThreads threads = context.groupThreads().get();
+    if (threads != null) {
+      loops.addAll(threads.listStartedThreads());
+    }
     try {
-      context.barrierLoop().submit(() -> {}).awaitUninterruptibly();
-      context.ioLoops().forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+      loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     } catch (RejectedExecutionException _) {
       // The transport is closed, and delivers nothing.
     }

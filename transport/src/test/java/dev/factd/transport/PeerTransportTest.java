@@ -563,6 +563,35 @@ final class PeerTransportTest {
   }
 
   @Test
+  void messageForAGroupFollowsItsThreadAndObeysInjectedFaults() throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    try (TestGroupThreads senderThreads = new TestGroupThreads(1);
+        TestGroupThreads receiverThreads = new TestGroupThreads(2)) {
+      sender.transport.setGroupThreads(senderThreads);
+      receiver.transport.setGroupThreads(receiverThreads);
+      BlockingQueue<Integer> threadIndexes = new LinkedBlockingQueue<>();
+      receiver.transport.setHandler(
+          CHANNEL, (_, _) -> threadIndexes.add(receiverThreads.findCurrentIndex()));
+      sender.connectTo(receiver);
+
+      for (int expectedIndex : List.of(0, 1, 0)) {
+        receiverThreads.indexes = Map.of(7, expectedIndex);
+        do {
+          receiver.transport.sendToGroup(0, 7, CHANNEL, new byte[0]);
+          sender.transport.sendToGroup(1, 7, CHANNEL, new byte[0]);
+        } while (threadIndexes.take() != expectedIndex);
+      }
+
+      sender.transport.injectFaults(Set.of(1), 0);
+      sender.transport.sendToGroup(1, 7, CHANNEL, new byte[0]);
+      assertThat(threadIndexes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+      sender.close();
+      receiver.close();
+    }
+  }
+
+  @Test
   void namesThePortThatIsInUse() throws Exception {
     int port = new TestNode(0).port;
     assertThatThrownBy(() -> new TestNode(1, port)).hasMessageContaining(":" + port);

@@ -36,7 +36,7 @@ public final class EventLoops implements Closeable {
     return nodeLoop;
   }
 
-  public GroupThreads getShardThreads() {
+  GroupThreads getShardThreads() {
     return shardThreads;
   }
 

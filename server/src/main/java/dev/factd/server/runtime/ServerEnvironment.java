@@ -10,6 +10,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.PeerFilter;
+import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
@@ -80,6 +81,7 @@ public final class ServerEnvironment implements Environment {
     this.removalHandler = removalHandler;
     this.loops = loops;
     this.transport = transport;
+    transport.setGroupThreads(loops.getShardThreads());
     this.consensus = consensus;
     this.scratchDirectory = scratchDirectory;
   }
@@ -119,7 +121,13 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public void sendMessage(int nodeId, PeerMessage message) {
-    transport.send(nodeId, selectLane(message), CHANNEL, message.toByteArray());
+    Lane lane = selectLane(message);
+    if (message.hasShardMessage() && lane == Lane.CONTROL) {
+      int groupId = LeaderDirectory.getGroupId(message.getShardMessage().getTargetShard());
+      transport.sendToGroup(nodeId, groupId, lane, CHANNEL, message.toByteArray());
+    } else {
+      transport.send(nodeId, lane, CHANNEL, message.toByteArray());
+    }
   }
 
   @Override
