@@ -12,6 +12,8 @@ final class LoopBalancer {
   /** A thread that is busier in two consecutive periods gives up loops. */
   private static final double MAX_UTILIZATION = 0.6;
 
+  private static final double SATURATED_UTILIZATION = 0.85;
+
   /** A thread takes loops up to this utilization. */
   private static final double TARGET_UTILIZATION = 0.4;
 
@@ -70,7 +72,23 @@ final class LoopBalancer {
     return nanosSinceSpread >= SETTLING_NANOS && consolidateLoops(loops);
   }
 
+  /** Loops take turns, so the busiest loop of a saturated thread could fill one by itself. */
+  private void scaleSaturatedLoads(Collection<Assignment> loops) {
+    double[] loads = new double[threadCount];
+    double[] maxLoads = new double[threadCount];
+    for (Assignment loop : loops) {
+      loads[loop.threadIndex] += loop.sustainedLoad;
+      maxLoads[loop.threadIndex] = Math.max(maxLoads[loop.threadIndex], loop.sustainedLoad);
+    }
+    for (Assignment loop : loops) {
+      if (loads[loop.threadIndex] > SATURATED_UTILIZATION) {
+        loop.sustainedLoad /= maxLoads[loop.threadIndex];
+      }
+    }
+  }
+
   private boolean spreadLoops(Collection<Assignment> loops) {
+    scaleSaturatedLoads(loops);
     double[] loads = new double[threadCount];
     loops.forEach(loop -> loads[loop.threadIndex] += loop.sustainedLoad);
     boolean hasMoved = false;
