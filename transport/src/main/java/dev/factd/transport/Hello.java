@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
-/** The first frame in each direction of a connection. */
+/** The first frame in each direction of a connection. Later versions may only append fields. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
 record Hello(
     String clusterId,
@@ -22,9 +22,6 @@ record Hello(
     int threadIndex) {
   /** The {@code threadIndex} of a lane's connection, as opposed to one of {@link GroupLinks}. */
   static final int NO_THREAD = -1;
-
-  /** Covers the framing and the messages of all channels. */
-  static final int WIRE_FORMAT_VERSION = 4;
 
   static final int MAX_BYTES = 1024 + Announcement.MAX_BYTES;
   private static final int MAGIC = 0x66616374;
@@ -51,7 +48,8 @@ record Hello(
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream output = new DataOutputStream(bytes);
     output.writeInt(MAGIC);
-    output.writeInt(WIRE_FORMAT_VERSION);
+    output.writeShort(WireVersions.SUPPORTED.oldest());
+    output.writeShort(WireVersions.SUPPORTED.newest());
     output.writeUTF(clusterId);
     output.writeLong(clusterUid);
     output.writeInt(senderId);
@@ -67,11 +65,8 @@ record Hello(
     if (input.readInt() != MAGIC) {
       throw new ProtocolException("the peer is not a factd node");
     }
-    int version = input.readInt();
-    if (version != WIRE_FORMAT_VERSION) {
-      throw new ProtocolException(
-          "the peer has wire format version " + version + ", expected " + WIRE_FORMAT_VERSION);
-    }
+    WireVersions.SUPPORTED.checkOverlap(
+        new WireVersions(input.readUnsignedShort(), input.readUnsignedShort()));
     String clusterId = input.readUTF();
     long clusterUid = input.readLong();
     int senderId = input.readInt();

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +94,23 @@ final class DecoderPropertiesTest {
   }
 
   @Example
+  void newerPeerThatSupportsThisVersionIsAccepted() throws IOException {
+    byte[] payload = Arrays.copyOf(HELLO.encode(), HELLO.encode().length + 8);
+    payload[7] = 99;
+    assertThat(Hello.decode(payload)).isEqualTo(HELLO);
+  }
+
+  @Example
+  void singleVersionOfAnOlderReleaseIsNamed() throws IOException {
+    byte[] payload = HELLO.encode();
+    ByteBuffer.wrap(payload).putInt(4, 3);
+    assertThatThrownBy(() -> Hello.decode(payload)).hasMessageContaining("wire format version 3,");
+  }
+
+  @Example
   void anotherWireFormatVersionIsNamed() throws IOException {
     byte[] payload = HELLO.encode();
+    payload[5] = 99;
     payload[7] = 99;
     assertThatThrownBy(() -> Hello.decode(payload)).hasMessageContaining("wire format version 99");
   }
