@@ -20,6 +20,8 @@ final class ShardLoop implements EventLoop {
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSliceQueued = new AtomicBoolean();
   private final Runnable sliceBody = this::runSlice;
+
+  @SuppressWarnings("UnnecessaryLambda") // A method reference would allocate for each slice.
   private final Runnable slice = () -> FatalErrors.runOrHalt(sliceBody);
 
   // Only a slice uses these.
