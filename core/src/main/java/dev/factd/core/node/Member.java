@@ -12,6 +12,7 @@ import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
@@ -230,6 +231,7 @@ final class Member implements ShardHost, RootListener {
 
   /** Before the first barrier, a layout supplies only addresses and the root group's contacts. */
   private void adoptLayout(ClusterLayout next) {
+    FeatureLevel.checkIsSupported(next);
     if (isRemoved) {
       return;
     }

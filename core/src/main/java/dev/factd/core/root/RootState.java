@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.LoggedWrite;
@@ -123,6 +124,7 @@ final class RootState {
 
   /** A node that skipped a change would answer VALID for the facts that the change makes stale. */
   private static void checkIsKnown(long revision, RootEntry entry) {
+    FeatureLevel.checkIsSupported(entry.getLayout());
     boolean isKnown = entry.getFormatVersion() <= FORMAT_VERSION;
     for (LoggedWrite write : entry.getWritesList()) {
       for (Change change : write.getRequest().getChangesList()) {
