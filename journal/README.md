@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Rejoin with an old or empty disk](rejoin.md)
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)
+- [Event loops](event-loops.md)
 - [Failover](failover.md)
 - [Membership and placement](placement.md)
 - [Explicit founding](founding.md)

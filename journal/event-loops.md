@@ -1,0 +1,60 @@
+# Event loops
+
+## Problem
+
+At ordinary load, wake-ups took 30% of the servers' CPU time: 73,000 context switches a second on 6.2 cores, or about 25 µs each. Every shard had its own thread,
+so one evidence write woke all leaders. A message between two shards passed through a peer thread on each node. With 3 shards instead of 9, the CPU time fell
+by 30%, but the peak rate fell by a third.
+
+The floor for a message is one wake-up, that of the thread which reads and handles it. It was three.
+
+## Design
+
+| Part | Job |
+| --- | --- |
+| `ShardLoop` | One shard's tasks, run in slices of 200 µs on an I/O thread. A slice ends with the tasks of `executeAtIterationEnd`. A shard can change its thread between two slices. |
+| `LoopBalancer` | All shards start on thread 0. A thread that is over 60% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 40%. |
+| `ShardThreads` | Starts a thread when it first gets a shard, up to the core count. So a local cluster needs no division of the cores. |
+| `GroupLinks` | One connection between the threads `i` of two nodes, opened on first use. Nodes tell each other which thread runs each group, and `sendToGroup` uses the receiver's. The lanes take over during a relay, and for 60 s after a failure. |
+
+Messages between shard leaders use these links. SOFAJRaft's do not, because its followers append on the reading thread.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed map from shards to a few threads | Not built. It is the choice between 3 and 9 shards again. With `shard % 3` on three nodes, all leaders of a node would also share one thread. |
+| A work-stealing pool | Not built. It wakes an idle thread for each task, and no thread owns a socket. |
+| A connection for every pair of threads | Not built. It needs the square of the thread count for each peer. With one for each index, the sender hands over only when its node is busy enough to have spread. |
+| Thread CPU time as the load | Not built. A thread that is short of CPU time would never look busy, and would keep all shards. |
+| Control lane on a shard thread | Not built. The repair engine still has long steps, which would delay heartbeats. |
+
+## Measurements
+
+`factd bench --workload workloads/fulwood-small.json --duration 34`, and `--peak --peak-phase 5s`, on a quiet machine with 32 cores. Three alternating runs each,
+with SOFAJRaft, and no violation. The movable loops and the links were timed only together.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Server CPU time, s | 299, 287, 283 | 280, 257, 262 |
+| Lookup p99, ms | 22.8, 9.9, 13.5 | 10.2, 6.3, 6.1 |
+| In the first storm | 55, 35, 30 | 27, 16, 16 |
+| In the third storm | 5.3, 4.9, 5.4 | 4.8, 5.2, 3.9 |
+| Stale-hit p99 of the third storm, ms | 100, 97, 98 | **127, 144, 111** |
+| Peak commits, thousand/s | 310, 358, 309 | 345, 342, 341 |
+
+One idle node that leads 340 shards, on 4 cores of a shared machine, one run each: its shard threads fell from 0.30 to 0.14 cores, and from 1,145 to 135 context switches
+a second. Nearly all of the rest is the two ticks that each leader runs every 10 ms.
+
+## Wrong guesses
+
+- The balancer first compared measured loads. Six busy shards then settled as 3, 2 and 1 on three threads, because every saturated thread measures 100%. It now
+  scales the loads of such a thread so that its busiest shard counts as a whole thread.
+- Three nodes and their clients saturate 4 cores at 1,000 commits/s. Every variant then uses all cores, and fewer wake-ups show only as smaller batches, so such runs rank nothing.
+
+## Remaining work
+
+1. Replace the timers of the stages (`LeaderLog`, `WorkerSession`, `NoticeDelivery`) with `executeAtIterationEnd`, once the new Raft core runs on the loops. With SOFAJRaft, that costs 1.6 cores.
+2. Move worker and lookup streams to the shard threads, and let each thread run its own barriers. A commit still passes `client-io` and `node`.
+3. Stop the ticks of an idle leader.
+4. Selectors round timers up to 1 ms. Native epoll was not measured.
+5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
+6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. Nothing raises the level yet.
