@@ -273,7 +273,9 @@ class RecoveryTest {
       node.restart();
 
       try (FactdClient client = FactdClient.connect(cluster.getOptions())) {
-        Throwable error = catchThrowable(() -> client.get("rate"));
+        waitForStatusText(node, "'factd init'");
+        Throwable error =
+            catchThrowable(() -> client.withTimeout(Duration.ofSeconds(5)).get("rate"));
         assertThat(error).isInstanceOf(RetryableException.class);
         assertThat(node.getLogFile()).content().contains("run 'factd init' once");
 
