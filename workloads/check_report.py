@@ -17,9 +17,10 @@ LEVEL_OVERHEAD_MS = 5
 FIXED_OVERHEAD_MS = 50
 RECOVERY_RATIO = 1.3
 # In these shapes, a storm shares the slots with much other work.
-RECOVERY_RATIO_BY_SHAPE = {"feed": 2.5, "stream": 1.6}
+RECOVERY_RATIO_BY_SHAPE = {"feed": 2.5, "stream": 1.6, "inventory": 1.6}
 LOOKUP_P99_MS = 10
 CHURN_ACK_P99_MS = 1100
+INVENTORY_NOTICE_P99_MS = 100
 
 
 def compute_longest_path(facts: list[Json], get_weight: Callable[[Json], float]) -> float:
@@ -35,13 +36,16 @@ def list_figures(workload: Json, report: Json) -> Iterator[tuple[str, float | No
     overhead_ms = FIXED_OVERHEAD_MS + LEVEL_OVERHEAD_MS * compute_longest_path(facts, lambda _: 1)
     median_chain_ms = compute_longest_path(facts, lambda family: family["compute_ms"]["median"])
     slow_chain_ms = 2 * median_chain_ms + max(family["compute_ms"]["p99"] for family in facts)
-    ratio = RECOVERY_RATIO_BY_SHAPE.get(workload["name"].split("-")[0], RECOVERY_RATIO)
+    shape = workload["name"].split("-")[0]
+    ratio = RECOVERY_RATIO_BY_SHAPE.get(shape, RECOVERY_RATIO)
 
     yield "violation_count", report["violation_count"], 0
     yield "not converged", int(not report["converged"]), 0
     yield "lookups.refused_fraction", report["lookups"]["refused_fraction"], 0
     yield "lookups.p99_ms", report["lookups"]["p99_ms"], LOOKUP_P99_MS
     yield "stale_hit_p99_ms", report["waiting_lookups"]["stale_hit_p99_ms"] or 0, slow_chain_ms + overhead_ms
+    if shape == "inventory":
+        yield "writes.notice_p99_ms", report["writes"].get("notice_p99_ms"), INVENTORY_NOTICE_P99_MS
     for index, storm in enumerate(report["storms"]):
         yield f"storms[{index}].recovery_ms", storm["recovery_ms"], ratio * storm["floor_ms"] + overhead_ms
     for index, churn in enumerate(report["churns"]):

@@ -163,6 +163,35 @@ def generate_stream(rng: random.Random) -> Json:
     }
 
 
+def generate_inventory(rng: random.Random) -> Json:
+    """Tens of thousands of writes a second, each of which has two dependents."""
+    count = rng.choice([1_200_000, 2_000_000])
+    facts = [
+        create_base_family(count, rng.choice([0.5, 1])),
+        create_family(
+            "quote", count, 1, [create_input("base"), create_input("table", "uniform")], rng.choice([40, 200])
+        ),
+    ]
+    events = [create_storm(at_s, "cost", rng.randrange(count)) for at_s in (6, 24)] + [create_storm(14, "table", 0)]
+    return {
+        "evidence": [create_evidence("table", 40)],
+        "facts": facts,
+        "events": events,
+        "background_slot_fraction": 0.25,
+    }
+
+
+def generate_revalue(rng: random.Random) -> Json:
+    """One write makes seven eighths of all facts stale, and is corrected. Single other records change meanwhile."""
+    count = rng.choice([800_000, 1_200_000])
+    facts = [create_base_family(count, 1), create_family("quote", count * 4, 1, [create_input("base")])]
+    events = [
+        {"at_s": at_s, "type": "storm", "evidence": "rate", "indexes": list(range(1, RATE_COUNT))} for at_s in (3, 4.5)
+    ]
+    events += [create_storm(at_s, "cost", rng.randrange(0, count, RATE_COUNT)) for at_s in (4, 8, 12)]
+    return {"evidence": [], "facts": facts, "events": events}
+
+
 GENERATORS: dict[str, Callable[[random.Random], Json]] = {
     "deep": generate_deep,
     "wide": generate_wide,
@@ -171,6 +200,8 @@ GENERATORS: dict[str, Callable[[random.Random], Json]] = {
     "burst": generate_burst,
     "feed": generate_feed,
     "stream": generate_stream,
+    "inventory": generate_inventory,
+    "revalue": generate_revalue,
 }
 
 

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -34,6 +36,7 @@ public final class JavaProcess implements AutoCloseable {
 
   private final Process process;
   private final Path logFile;
+  private final ProcessCounters counters;
   private volatile boolean isPaused;
   private double cpuSeconds;
   private long rssBytes;
@@ -41,6 +44,7 @@ public final class JavaProcess implements AutoCloseable {
 
   private JavaProcess(Process process, Path logFile) {
     this.process = process;
+    this.counters = new ProcessCounters(process);
     this.logFile = logFile;
   }
 
@@ -57,6 +61,7 @@ public final class JavaProcess implements AutoCloseable {
     private final List<String> jvmOptions = new ArrayList<>();
     private JvmProfile profile = JvmProfile.CLIENT;
     private boolean isDetached;
+    private final Map<String, String> variables = new HashMap<>();
 
     private Builder(String mainClass, Path logFile) {
       this.mainClass = mainClass;
@@ -81,6 +86,12 @@ public final class JavaProcess implements AutoCloseable {
     /** The default is {@link JvmProfile#CLIENT}. */
     public Builder setProfile(JvmProfile value) {
       profile = value;
+      return this;
+    }
+
+    /** Sets an environment variable. CLASSPATH replaces the current class path. */
+    public Builder setVariable(String name, String value) {
+      variables.put(name, value);
       return this;
     }
 
@@ -113,6 +124,7 @@ public final class JavaProcess implements AutoCloseable {
       }
       // SOFAJRaft takes over SIGUSR2, with which the JVM samples threads for JFR. 26 is SIGVTALRM.
       builder.environment().putIfAbsent("_JAVA_SR_SIGNUM", "26");
+      builder.environment().putAll(variables);
       Process process = builder.start();
       if (!isDetached) {
         ATTACHED_PROCESSES.add(process);
@@ -120,6 +132,10 @@ public final class JavaProcess implements AutoCloseable {
       }
       return new JavaProcess(process, logFile);
     }
+  }
+
+  public ProcessCounters getCounters() {
+    return counters;
   }
 
   public long getPid() {
@@ -151,9 +167,16 @@ public final class JavaProcess implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the exit. Does nothing if the process has exited. */
   public void kill() {
-    sampleUsage();
-    process.destroyForcibly().onExit().join();
+    sendKillSignal();
+    process.onExit().join();
     isPaused = false;
+  }
+
+  /** Like {@link #kill}, but does not wait. */
+  public void sendKillSignal() {
+    counters.sampleBeforeKill();
+    sampleUsage();
+    process.destroyForcibly();
   }
 
   /** Sends SIGTERM, then SIGKILL if the process has not exited after {@code timeout}. */

@@ -1,7 +1,6 @@
 package dev.factd.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.stream.Collectors.joining;
 
 import dev.factd.client.ClientOptions;
 import dev.factd.protocol.NodeStatus;
@@ -17,8 +16,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,13 +79,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the value of the server's --nodes flag. */
   public static String formatNodeAddresses(int basePort, int nodeCount) {
-    return IntStream.range(0, nodeCount)
-        .mapToObj(
-            id ->
-                "%s=%s:%s:%s"
-                    .formatted(
-                        id, PortBlock.HOST, basePort + id, basePort + PortBlock.PEER_OFFSET + id))
-        .collect(joining(","));
+    return formatNodeAddresses(basePort, nodeCount, _ -> "");
+  }
+
+  private static String formatNodeAddresses(
+      int basePort, int nodeCount, IntFunction<String> getZone) {
+    StringJoiner addresses = new StringJoiner(",");
+    for (int id = 0; id < nodeCount; id++) {
+      String zone = getZone.apply(id);
+      addresses.add(
+          "%s=%s:%s:%s"
+                  .formatted(
+                      id, PortBlock.HOST, basePort + id, basePort + PortBlock.PEER_OFFSET + id)
+              + (zone.isEmpty() ? "" : "/" + zone));
+    }
+    return addresses.toString();
   }
 
   /** The default is three nodes on free ports, with fault injection and without HTTP. */
@@ -94,6 +103,8 @@ public final class LocalCluster implements AutoCloseable {
     private final List<String> jvmOptions = new ArrayList<>();
     private int nodeCount = 3;
     private int basePort;
+    private int zoneCount;
+    private @Nullable Path serverBuild;
     private @Nullable Path credentialsDirectory;
     private boolean isHttpEnabled;
     private boolean isDetached;
@@ -108,6 +119,24 @@ public final class LocalCluster implements AutoCloseable {
 
     public Builder setNodeCount(int value) {
       nodeCount = checkNodeCount(value);
+      return this;
+    }
+
+    /** Puts node n into zone n modulo {@code value}. With 0, the default, nodes have no zone. */
+    public Builder setZoneCount(int value) {
+      zoneCount = value;
+      return this;
+    }
+
+    /** Runs the nodes of a built checkout or an unpacked release. Null selects this build. */
+    public Builder setServerBuild(@Nullable Path value) {
+      checkArgument(
+          value == null
+              || Files.isDirectory(value.resolve("lib"))
+              || Files.isDirectory(value.resolve("cli/target/lib")),
+          "%s is neither an unpacked release nor a checkout that bin/factd has built",
+          value);
+      serverBuild = value;
       return this;
     }
 
@@ -150,7 +179,9 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
-    /** Whether each node's first process gets --auto-init. Default: if no data directory exists. */
+    /**
+     * Whether each node's first process gets FACTD_AUTO_INIT. Default: if no data directory exists.
+     */
     public Builder setAutoInit(boolean value) {
       isAutoInit = value;
       return this;
@@ -164,10 +195,9 @@ public final class LocalCluster implements AutoCloseable {
       LocalCluster cluster = new LocalCluster(ports, this);
       boolean isFounding =
           isAutoInit == null ? !hasDataDirectory(directory, nodeCount) : isAutoInit;
-      String[] firstArguments = isFounding ? new String[] {"--auto-init"} : new String[0];
       try {
         for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-          cluster.startNewNode(firstArguments);
+          cluster.startNewNode(isFounding);
         }
         return cluster;
       } catch (IOException e) {
@@ -205,6 +235,10 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
 
+    String getZone(int nodeId) {
+      return zoneCount == 0 ? "" : "zone-" + nodeId % zoneCount;
+    }
+
     Path getDataDirectory(int nodeId) {
       return directory.resolve("node-" + nodeId);
     }
@@ -225,7 +259,7 @@ public final class LocalCluster implements AutoCloseable {
 
     JavaProcess.Builder describeProcess(LocalNode node, PortBlock ports) {
       int nodeId = node.getId();
-      String nodeAddresses = formatNodeAddresses(ports.getClientPort(0), nodeCount);
+      String nodeAddresses = formatNodeAddresses(ports.getClientPort(0), nodeCount, this::getZone);
       JavaProcess.Builder process =
           JavaProcess.builder(MAIN_CLASS, node.getLogFile())
               .setProfile(JvmProfile.NODE)
@@ -238,6 +272,12 @@ public final class LocalCluster implements AutoCloseable {
                       ? "--nodes=" + nodeAddresses
                       : "--address=" + node.getAddress())
               .addArguments(serverArguments);
+      if (serverBuild != null) {
+        process.setVariable(
+            "CLASSPATH",
+            "%1$s/lib/*:%1$s/cli/target/factd-cli.jar:%1$s/cli/target/lib/*"
+                .formatted(serverBuild));
+      }
       if (isHttpEnabled) {
         process.addArguments("--http-port", Integer.toString(ports.getHttpPort(nodeId)));
       }
@@ -253,12 +293,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a node with the next id. After the founding nodes, each waits until it is added. */
-  public synchronized LocalNode startNewNode(String... extraArguments) throws IOException {
+  public LocalNode startNewNode() throws IOException {
+    return startNewNode(false);
+  }
+
+  private synchronized LocalNode startNewNode(boolean isAutoInit) throws IOException {
     if (nodes.size() >= PortBlock.MAX_NODE_COUNT) {
       throw new IOException("All " + PortBlock.MAX_NODE_COUNT + " node ids have been used");
     }
     LocalNode node = new LocalNode(nodes.size(), ports, builder);
-    node.restart(extraArguments);
+    node.startFirstProcess(isAutoInit);
     nodes.add(node);
     return node;
   }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
@@ -82,6 +83,7 @@ public final class LocalNode {
   public NodeInfo getNodeInfo() {
     return NodeInfo.newBuilder()
         .setId(id)
+        .setZone(cluster.getZone(id))
         .setClientAddress(getEndpoint())
         .setPeerAddress(PortBlock.HOST + ":" + ports.getPeerPort(id))
         .build();
@@ -110,6 +112,12 @@ public final class LocalNode {
   public synchronized void restart(String... extraArguments) throws IOException {
     kill();
     processes.add(cluster.describeProcess(this, ports).addArguments(extraArguments).start());
+  }
+
+  /** An older build ignores the variable, whereas it would refuse the flag --auto-init. */
+  synchronized void startFirstProcess(boolean isAutoInit) throws IOException {
+    JavaProcess.Builder process = cluster.describeProcess(this, ports);
+    processes.add(process.setVariable("FACTD_AUTO_INIT", Boolean.toString(isAutoInit)).start());
   }
 
   /** Sends SIGKILL and waits for the exit. */
@@ -205,6 +213,11 @@ public final class LocalNode {
   /** The sum over all processes of this node so far. */
   public double getCpuSeconds() {
     return processes.stream().mapToDouble(JavaProcess::getCpuSeconds).sum();
+  }
+
+  /** See {@link ProcessCounters#addThreadUsages}. Covers all processes of this node so far. */
+  public void addThreadUsages(Map<String, ThreadUsage> usagesByKind) {
+    processes.forEach(process -> process.getCounters().addThreadUsages(usagesByKind));
   }
 
   /** The maximum over all processes of this node so far. */

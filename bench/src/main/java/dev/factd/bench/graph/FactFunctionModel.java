@@ -89,6 +89,11 @@ public final class FactFunctionModel {
     return specification.inputs().stream().anyMatch(input -> input.from().equals(source.name()));
   }
 
+  /** Returns whether the values of {@code evidence} select inputs. */
+  public boolean switchesOn(Family evidence) {
+    return List.of(switchFamilies).contains(evidence);
+  }
+
   public double getFailureFraction() {
     return specification.failureFraction();
   }

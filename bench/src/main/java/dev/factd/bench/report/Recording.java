@@ -17,12 +17,13 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The samples of a finished run, and the queries that several figures share. Immutable. */
 final class Recording {
-  private static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Long.MAX_VALUE;
 
   final MeasuredRun run;
   final Samples<LookupSample> lookups;
@@ -40,6 +41,12 @@ final class Recording {
 
   /** Returns the facts that depended on {@code records} just before {@code revision}. */
   Dependents findDependents(List<Integer> records, long revision) {
+    return new Dependents(
+        run.getGraph(), new IntOpenHashSet(records)::contains, getDigestsBefore(revision));
+  }
+
+  /** Returns the digest of each evidence record just before {@code revision}. */
+  IntToLongFunction getDigestsBefore(long revision) {
     Int2LongOpenHashMap generations = new Int2LongOpenHashMap();
     run.getMeasurements().writes.stream()
         .filter(write -> write.isApplied() && write.revision() < revision)
@@ -49,10 +56,7 @@ final class Recording {
         .forEach(
             write -> write.records().forEach(id -> generations.put((int) id, write.generation())));
     Graph graph = run.getGraph();
-    return new Dependents(
-        graph,
-        new IntOpenHashSet(records)::contains,
-        evidence -> graph.computeEvidenceDigest(evidence, generations.get(evidence)));
+    return evidence -> graph.computeEvidenceDigest(evidence, generations.get(evidence));
   }
 
   /**
@@ -66,6 +70,11 @@ final class Recording {
     long[] completionNanos = new long[run.getWorkload().subscriberCount()];
     Arrays.setAll(
         completionNanos, subscriber -> findCompletionNanos(subscriber, dependents, write));
+    return selectRecoveryNanos(completionNanos, write);
+  }
+
+  /** Like {@link #findRecoveryNanos}, given that time for each subscriber. */
+  OptionalLong selectRecoveryNanos(long[] completionNanos, Measurements.Write write) {
     OptionalLong running =
         IntStream.range(0, completionNanos.length)
             .filter(index -> !wasStopped(index, write.sendNanos(), completionNanos[index]))

@@ -33,6 +33,10 @@ public final class Summary {
           "peak: lookups {lookups_per_s}/s, {lookups_per_server_cpu_s}/cpu s;"
               + " commits {commits_per_s}/s, {commits_per_server_cpu_s}/cpu s;"
               + " writes {evidence_writes_per_s}/s");
+      summary.appendLine(
+          report.path("peak"),
+          "each commit: {allocated_bytes_per_commit} bytes allocated by servers,"
+              + " {client_cpu_us_per_commit} cpu us in workers and subscribers");
     } else {
       summary.appendTraffic(report);
     }
@@ -58,7 +62,8 @@ public final class Summary {
             + " {stale_hit_p99_ms} ms");
     appendLine(
         report.path("writes"),
-        "writes: {achieved_per_s}/s, p50 {p50_ms} p99 {p99_ms} max {max_ms} ms");
+        "writes: {achieved_per_s}/s, p50 {p50_ms} p99 {p99_ms} max {max_ms} ms,"
+            + " last notice p50 {notice_p50_ms} p99 {notice_p99_ms} ms");
     for (JsonNode storm : report.path("storms")) {
       appendLine(
           storm,

@@ -32,7 +32,7 @@ public final class TrafficAnalysis {
 
   public void putFigures(ObjectNode report) {
     recording.putLookups(report, window, _ -> true);
-    report.set("writes", Latencies.fromWrites(measurements.writes).toJson(window.getSeconds()));
+    report.set("writes", new WriteAnalysis(recording).computeFigures());
     putEvents(report.putArray("storms"), report.putArray("churns"));
     ArrayNode faults = report.putArray("faults");
     measurements.nodeFaults.stream()

@@ -90,6 +90,12 @@ public final class BenchOptions {
   public List<String> serverArguments = List.of();
 
   @Option(
+      names = "--server-build",
+      paramLabel = "DIR",
+      description = "Run the nodes of this built checkout or unpacked release.")
+  public @Nullable Path serverBuild;
+
+  @Option(
       names = "--client-jvm-option",
       paramLabel = "FLAG",
       description =

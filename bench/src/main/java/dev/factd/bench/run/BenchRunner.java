@@ -79,11 +79,11 @@ public final class BenchRunner {
       if (run.getOptions().isPeak) {
         figures.set("peak", new PeakPhases(run).runPhases());
       } else {
-        double startCpuSeconds = run.sumServerCpuSeconds();
+        PhaseUsage usage = new PhaseUsage(run);
         new Scenario(run).runMeasurement(extraActions);
-        figures
-            .withObjectProperty("servers")
-            .put("measurement_cpu_s", Figures.round(run.sumServerCpuSeconds() - startCpuSeconds));
+        ObjectNode servers = figures.withObjectProperty("servers");
+        servers.put("measurement_cpu_s", Figures.round(usage.getServerCpuSeconds()));
+        usage.putThreadFigures(servers);
       }
       Optional<ClusterProgress> progress = waitUntilConverged();
       figures.put(

@@ -1,5 +1,6 @@
 package dev.factd.bench.run;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.control.Message;
@@ -58,13 +59,15 @@ public final class Faults {
       throws IOException, InterruptedException {
     LocalNode node = run.getCluster().getNode(nodeId);
     String type = kind.name().toLowerCase(Locale.ROOT);
-    run.printProgress("%s %d %s", type, nodeId, duration);
+    List<LocalNode> nodes = kind == NodeFault.Kind.KILL_ZONE ? listZoneNodes(node) : List.of(node);
+    List<Integer> nodeIds = nodes.stream().map(LocalNode::getId).toList();
+    run.printProgress("%s %s %s", type, Joiner.on(',').join(nodeIds), duration);
     long startNanos = System.nanoTime();
     long endNanos =
         kind == NodeFault.Kind.PAUSE_NODE
             ? pauseNode(node, duration)
-            : restartNode(node, kind, duration);
-    recordRejoin(type, List.of(nodeId), new Interval(startNanos, endNanos));
+            : restartNodes(nodes, kind, duration);
+    recordRejoin(type, nodeIds, new Interval(startNanos, endNanos));
   }
 
   /** With {@code isOneWay}, only the messages that {@code nodeIds} send are dropped. */
@@ -206,25 +209,32 @@ public final class Faults {
     return System.nanoTime();
   }
 
-  /** Returns the time at which the node was restarted. */
-  private long restartNode(LocalNode node, NodeFault.Kind kind, FaultDuration duration)
-      throws IOException, InterruptedException {
+  private List<LocalNode> listZoneNodes(LocalNode target) {
+    return run.getCluster().getMemberNodes().stream()
+        .filter(node -> node.getNodeInfo().getZone().equals(target.getNodeInfo().getZone()))
+        .toList();
+  }
 
-    allowExit(node.getId());
-    node.kill();
+  /** Returns the time at which the last node was restarted. */
+  private long restartNodes(List<LocalNode> nodes, NodeFault.Kind kind, FaultDuration duration)
+      throws IOException, InterruptedException {
+    nodes.forEach(node -> allowExit(node.getId()));
+    // A large process takes long to exit, and a zone fails at once.
+    nodes.forEach(node -> node.getProcess().sendKillSignal());
+    nodes.forEach(LocalNode::kill);
     long startNanos = System.nanoTime();
-    if (kind == NodeFault.Kind.WIPE_NODE) {
-      node.wipe();
-    } else if (kind == NodeFault.Kind.ROLLBACK_NODE) {
-      node.restoreDataDirectory();
+    FaultKind outageKind = FaultKind.DISK_LOSS;
+    switch (kind) {
+      case WIPE_NODE -> nodes.getFirst().wipe();
+      case ROLLBACK_NODE -> nodes.getFirst().restoreDataDirectory();
+      default -> outageKind = FaultKind.NODE_DOWN;
     }
     duration.waitUntilEnd();
-    recordOutage(
-        kind == NodeFault.Kind.KILL_NODE ? FaultKind.NODE_DOWN : FaultKind.DISK_LOSS,
-        node.getId(),
-        startNanos);
-    node.restart();
-    forbidExit(node.getId());
+    for (LocalNode node : nodes) {
+      recordOutage(outageKind, node.getId(), startNanos);
+      node.restart();
+      forbidExit(node.getId());
+    }
     return System.nanoTime();
   }
 

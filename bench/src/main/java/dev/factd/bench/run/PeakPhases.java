@@ -86,7 +86,8 @@ final class PeakPhases {
     EvidenceWriter writer = run.getWriter();
     run.printProgress("peak commits: changing all of %s", family.name());
     long startCount = run.getMonitor().waitUntilConverged("peak commits").sumCommits();
-    double startCpuSeconds = run.sumServerCpuSeconds();
+    double startAllocatedBytes = PhaseUsage.sumAllocatedBytes(run);
+    PhaseUsage usage = new PhaseUsage(run);
     long startNanos = System.nanoTime();
     long count;
     do {
@@ -96,7 +97,13 @@ final class PeakPhases {
       count = run.getMonitor().waitUntilConverged("peak commits").sumCommits() - startCount;
     } while (System.nanoTime() - startNanos < phaseNanos);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    putRates("commits", count, seconds, run.sumServerCpuSeconds() - startCpuSeconds);
+    putRates("commits", count, seconds, usage.getServerCpuSeconds());
+    results.put(
+        "client_cpu_us_per_commit",
+        Figures.divide(1e6 * usage.getClientCpuSeconds(), (double) count));
+    usage.putThreadFigures(results.putObject("commit_phase").put("commit_count", count));
+    double allocatedBytes = PhaseUsage.sumAllocatedBytes(run) - startAllocatedBytes;
+    results.put("allocated_bytes_per_commit", Figures.divide(allocatedBytes, (double) count));
   }
 
   private void measureWrites(Family family) throws InterruptedException {

@@ -262,6 +262,10 @@ public final class Run implements MeasuredRun, AutoCloseable {
     LocalCluster started =
         LocalCluster.builder(directory)
             .setNodeCount(workload.cluster().nodeCount())
+            .setZoneCount(workload.cluster().zoneCount())
+            .setServerBuild(options.serverBuild)
+            // The address at which ProcessCounters reaches a node's management agent.
+            .addJvmOptions("-Djava.rmi.server.hostname=127.0.0.1")
             .addServerArguments("--replicas", Integer.toString(workload.cluster().replicaCount()))
             .addServerArguments(options.serverArguments.toArray(String[]::new))
             .startAndWait(START_TIMEOUT);

@@ -61,6 +61,11 @@ final class Scenario {
                 index,
                 workload.cluster().replicaCount()));
       }
+      if (event instanceof Event.NodeFault fault
+          && fault.kind() == Event.NodeFault.Kind.KILL_ZONE
+          && workload.cluster().zoneCount() == 0) {
+        throw new WorkloadException("events[" + index + "]: kill_zone needs cluster.zones");
+      }
       for (Event.Target target : listTargets(event)) {
         if (target.index() >= nodeCount) {
           throw new WorkloadException(

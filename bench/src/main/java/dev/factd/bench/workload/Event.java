@@ -50,6 +50,8 @@ public sealed interface Event {
     public enum Kind {
       PAUSE_NODE,
       KILL_NODE,
+      /** Kills every node in the target's zone. */
+      KILL_ZONE,
       WIPE_NODE,
       ROLLBACK_NODE
     }

@@ -29,8 +29,12 @@ public record Workload(
   /** Starts the keys of those facts and of their evidence records. */
   public static final String TRANSIENT_KEY_PREFIX = TRANSIENT_FUNCTION + "/";
 
-  /** The size of the local cluster. */
-  public record Cluster(int nodeCount, int replicaCount) {}
+  /** The size of the local cluster. {@code zoneCount} is 0 if its nodes have no zone. */
+  public record Cluster(int nodeCount, int replicaCount, int zoneCount) {
+    public Cluster(int nodeCount, int replicaCount) {
+      this(nodeCount, replicaCount, 0);
+    }
+  }
 
   /** The evidence records {@code name/0} to {@code name/(count - 1)}. */
   public record EvidenceFamily(String name, int count, int valueBytes) {}

@@ -112,9 +112,12 @@ public final class WorkloadParser {
   }
 
   private static Workload.Cluster parseCluster(JsonField field) {
-    field.requireFields("nodes", "replicas");
+    field.requireFields("nodes", "replicas", "zones");
     int nodeCount = field.get("nodes").readInt(1, MAX_PROCESS_COUNT);
-    return new Workload.Cluster(nodeCount, field.get("replicas").readInt(1, nodeCount));
+    return new Workload.Cluster(
+        nodeCount,
+        field.get("replicas").readInt(1, nodeCount),
+        field.get("zones").readOptionalInt(1, nodeCount, 0));
   }
 
   private Workload.EvidenceFamily parseEvidenceFamily(JsonField field) {
@@ -306,7 +309,7 @@ public final class WorkloadParser {
             fraction,
             duration.readAtLeast(0));
       }
-      case "pause_node", "kill_node", "wipe_node", "rollback_node" -> {
+      case "pause_node", "kill_node", "kill_zone", "wipe_node", "rollback_node" -> {
         requireEventFields(field, "target", "duration_s");
         NodeFault.Kind kind = NodeFault.Kind.valueOf(type.toUpperCase(Locale.ROOT));
         yield new NodeFault(at, kind, parseTarget(field.get("target")), duration.readAtLeast(0));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.factd.bench.workload.Workload;
 import dev.factd.bench.workload.WorkloadParser;
@@ -41,6 +42,23 @@ class GraphTest {
         .hasSize(3000)
         .hasSize(dependents.getCount())
         .allMatch(dependents::contains);
+  }
+
+  @Test
+  void recordDependentsAgreeWithTheDependentsOfEachRecord() {
+    Graph graph = new Graph(smoke);
+    List<Integer> records = List.of(graph.parseId("fx_rate/3"), graph.parseId("supplier_cost/3"));
+
+    RecordDependents dependents = new RecordDependents(graph, records::contains, _ -> 0);
+
+    for (int record : records) {
+      Dependents expected = new Dependents(graph, evidence -> evidence == record, _ -> 0);
+      assertThat(dependents.getRecordsByFact().entrySet())
+          .filteredOn(entry -> Ints.contains(entry.getValue(), record))
+          .isNotEmpty()
+          .hasSize(expected.getCount())
+          .allMatch(entry -> expected.contains(entry.getKey()));
+    }
   }
 
   @Test
