@@ -34,6 +34,7 @@
         <configuration>
           <includes>
             <include>*.java</include>
+            <include>election-scan/*.java</include>
             <include>fact-store/*.java</include>
             <include>raft/*.java</include>
           </includes>
@@ -46,6 +47,7 @@
           <java>
             <includes>
               <include>*.java</include>
+              <include>election-scan/*.java</include>
               <include>fact-store/*.java</include>
               <include>raft/*.java</include>
               <include>sdk-throughput/*.java</include>

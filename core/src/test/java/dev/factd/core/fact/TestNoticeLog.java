@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-final class TestNoticeLog implements NoticeLog {
+public final class TestNoticeLog implements NoticeLog {
   private final NavigableMap<Long, byte[]> chunks = new TreeMap<>();
 
   @Override

@@ -7,12 +7,11 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the facts that may depend on a key, directly or through closure segments. */
+/** A leader's {@link ClosureIndex}, and its use of segments. */
 public final class DependencyIndex {
   // A posting has 8 bytes, and the last chunk of each bucket is partly empty.
   private static final int POSTING_BYTES = 10;
@@ -23,8 +22,7 @@ public final class DependencyIndex {
   // The segments whose drop has been logged and may not have applied.
   private final LongSet droppedSegmentIds = new LongOpenHashSet();
   private final ClosureBuilder builder = new ClosureBuilder();
-  private volatile ReverseIndex factIndex = new ReverseIndex(0);
-  private volatile ReverseIndex segmentIndex = new ReverseIndex(0);
+  private volatile ClosureIndex closures = new ClosureIndex(0);
 
   public DependencyIndex(LeaderTerm term) {
     this.term = term;
@@ -38,7 +36,7 @@ public final class DependencyIndex {
   }
 
   public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
-    factIndex.update(hash, previous, next);
+    closures.indexFact(hash, previous, next);
   }
 
   /**
@@ -69,12 +67,12 @@ public final class DependencyIndex {
   }
 
   public void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {
-    segmentIndex.update(segmentId, previous, next);
+    closures.indexSegment(segmentId, previous, next);
   }
 
   /** Any thread may call it, and gets a recent value. */
   public long getMemoryBytes() {
-    return factIndex.getMemoryBytes() + segmentIndex.getMemoryBytes();
+    return closures.getMemoryBytes();
   }
 
   /** Logs and indexes a segment that this shard lacks. */
@@ -114,27 +112,14 @@ public final class DependencyIndex {
 
   /** Adds the tags of the dependents of {@code keyHash}, and some others, to {@code output}. */
   public void collectDependentTags(long keyHash, IntArrayList output) {
-    factIndex.collectOwnerTags(keyHash, output);
-    IntArrayList segmentTags = new IntArrayList();
-    segmentIndex.collectOwnerTags(keyHash, segmentTags);
-    IntOpenHashSet seenTags = new IntOpenHashSet(segmentTags.size());
-    while (!segmentTags.isEmpty()) {
-      int tag = segmentTags.popInt();
-      if (seenTags.add(tag)) {
-        // Postings use only the tag, so pending segments need no table entry.
-        long segmentId = (long) tag << 32;
-        factIndex.collectOwnerTags(segmentId, output);
-        segmentIndex.collectOwnerTags(segmentId, segmentTags);
-      }
-    }
+    closures.collectDependentTags(keyHash, output);
   }
 
   boolean isMostlyObsolete() {
-    return factIndex.isMostlyObsolete() || segmentIndex.isMostlyObsolete();
+    return closures.isMostlyObsolete();
   }
 
   void clear() {
-    factIndex = new ReverseIndex(8L * term.store().getTable().getSize());
-    segmentIndex = new ReverseIndex(0);
+    closures = new ClosureIndex(term.store().getTable().getSize());
   }
 }
