@@ -151,7 +151,7 @@ public final class Simulation {
         scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
 
     FaultInjector faults = new FaultInjector(cluster);
-    faults.start();
+    faults.start(/* hasDuplicateProcesses= */ seed % 7 == 0);
     Operator operator = new Operator(cluster, transport);
     operator.start();
     if (hasSplits(seed)) {

@@ -43,7 +43,7 @@ public final class FaultInjector {
     this.consensus = cluster.getConsensus();
   }
 
-  public void start() {
+  public void start(boolean hasDuplicateProcesses) {
     List<Runnable> faults =
         new ArrayList<>(
             List.of(
@@ -63,6 +63,10 @@ public final class FaultInjector {
                 () -> applyToReplica(Replica::startElection),
                 () -> applyToReplica(replica -> replica.delayApply(drawDurationNanos()))));
     faults.removeIf(fault -> scheduler.drawBoolean(0.5));
+    if (hasDuplicateProcesses) {
+      network.enableFencing();
+      faults.add(this::duplicateProcess);
+    }
     stepPauseProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.0005, 0.005));
     applyStepPauseProbability();
     scheduler.schedule(SECOND, this::admitEmptyNodes);
@@ -86,6 +90,7 @@ public final class FaultInjector {
     network.dropMessages(Network.Filter.NONE);
     network.setQuality(Network.Quality.RELIABLE);
     for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
+      cluster.getDuplicates().removeOriginal(nodeId);
       startNode(nodeId);
     }
   }
@@ -199,11 +204,47 @@ public final class FaultInjector {
     }
   }
 
-  private void restartWithDamagedDisk() {
-    damagedNodeIds.removeIf(cluster::hasNodeCaughtUp);
-    int nodeId = drawTargetId();
-    if (damagedNodeIds.size() < cluster.getSettings().replicaCount() / 2) {
+  private boolean tryMarkDamaged(int nodeId) {
+    damagedNodeIds.removeIf(
+        id -> cluster.hasNodeCaughtUp(id) && !cluster.getDuplicates().mayRunReplacedProcess(id));
+    boolean isTolerated = damagedNodeIds.size() < cluster.getSettings().replicaCount() / 2;
+    if (isTolerated) {
       damagedNodeIds.add(nodeId);
+    }
+    return isTolerated;
+  }
+
+  /** Two processes take turns as one node. Each lacks what the other has acknowledged. */
+  private void duplicateProcess() {
+    int nodeId = drawTargetId();
+    if (!cluster.getDuplicates().hasDuplicate(nodeId) && tryMarkDamaged(nodeId)) {
+      cluster
+          .getDuplicates()
+          .startDuplicate(nodeId, random.nextBoolean() ? consensus.copyDisk(nodeId) : new Disk());
+      scheduleProcessSwap(nodeId);
+    }
+  }
+
+  private void scheduleProcessSwap(int nodeId) {
+    scheduler.schedule(
+        2 * drawDurationNanos(),
+        () -> {
+          if (isActive && scheduler.drawBoolean(0.7)) {
+            cluster.getDuplicates().swapProcesses(nodeId);
+            if (random.nextBoolean()) {
+              partitionNetwork();
+            }
+            scheduleProcessSwap(nodeId);
+          } else if (isActive) {
+            cluster.getDuplicates().removeOriginal(nodeId);
+            startNode(nodeId);
+          }
+        });
+  }
+
+  private void restartWithDamagedDisk() {
+    int nodeId = drawTargetId();
+    if (tryMarkDamaged(nodeId)) {
       restartNode(nodeId);
       Disk disk = backups.getOrDefault(nodeId, new Disk());
       backups.remove(nodeId);

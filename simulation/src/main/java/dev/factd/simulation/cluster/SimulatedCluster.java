@@ -23,6 +23,7 @@ public final class SimulatedCluster {
   private final Network network;
   private final SimulatedConsensus consensus;
   private final History history;
+  private final DuplicateProcesses duplicates = new DuplicateProcesses(this);
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Integer> memberIds = new ArrayList<>();
 
@@ -107,10 +108,14 @@ public final class SimulatedCluster {
   /** {@code isDiskTrusted} has the effect of --trust-disk on an empty data directory. */
   public void startNode(int nodeId, boolean isDiskTrusted) {
     if (!getNode(nodeId).getProcess().isRunning()) {
-      scheduler.trace(() -> "node " + nodeId + " starts");
-      nodes.set(
-          nodeId, new SimulatedNode(this, nodeId, isDiskTrusted, RecoveryOverride.NONE, List.of()));
+      startProcess(nodeId, isDiskTrusted);
     }
+  }
+
+  void startProcess(int nodeId, boolean isDiskTrusted) {
+    scheduler.trace(() -> "node " + nodeId + " starts");
+    nodes.set(
+        nodeId, new SimulatedNode(this, nodeId, isDiskTrusted, RecoveryOverride.NONE, List.of()));
   }
 
   /**
@@ -173,6 +178,10 @@ public final class SimulatedCluster {
 
   public SimulatedConsensus getConsensus() {
     return consensus;
+  }
+
+  public DuplicateProcesses getDuplicates() {
+    return duplicates;
   }
 
   public History getHistory() {

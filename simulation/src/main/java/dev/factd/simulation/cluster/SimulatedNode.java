@@ -21,6 +21,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import dev.factd.simulation.runtime.TimingModel;
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -39,6 +40,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final List<SimulatedProcess.Loop> shardLoops;
   private Function<MemorySize, List<MemoryLimit>> memoryModel;
   private final ConsensusFactory consensusFactory;
+  private final IncarnationTable incarnations;
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
@@ -61,7 +63,8 @@ public final class SimulatedNode implements Environment, NodeProbe {
         new SimulatedProcess(cluster.getScheduler(), "node " + nodeId, settings.maxClockDrift());
     nodeLoop = process.createLoop("node loop");
     connectionLoop = process.createLoop("connection loop");
-    cluster.getNetwork().attachNode(nodeId, connectionLoop);
+    incarnations = cluster.getDuplicates().createIncarnationTable(nodeId, connectionLoop);
+    cluster.getNetwork().attachNode(nodeId, connectionLoop, incarnations);
     shardLoops =
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
@@ -116,6 +119,11 @@ public final class SimulatedNode implements Environment, NodeProbe {
   }
 
   @Override
+  public long getFenceCount() {
+    return incarnations.getFenceCount();
+  }
+
+  @Override
   public long getDiskWaitNanos() {
     return nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime);
   }
@@ -141,6 +149,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
               "the transport would drop a %s message of %d bytes",
               message.getMessageCase(),
               message.getSerializedSize()));
+    }
+    if (!incarnations.equals(cluster.getNetwork().getIncarnations(nodeId))) {
+      return; // A client has called a suspended process.
     }
     // The transport also reaches a node that has connected to this one.
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {

@@ -7,6 +7,7 @@ import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.transport.incarnation.Incarnation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 public final class Disk {
   final Map<Integer, GroupFiles> logs = new TreeMap<>();
   final Set<Integer> quarantinedGroupIds = new TreeSet<>();
+  final Map<Integer, Incarnation> incarnations = new TreeMap<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
   /** Returns a disk as a restore writes it, with a layout and no group yet. */

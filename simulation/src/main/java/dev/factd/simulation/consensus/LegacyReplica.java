@@ -319,6 +319,21 @@ final class LegacyReplica implements Replica {
 
   private final class RejoinHost implements Rejoin.Host {
     @Override
+    public boolean isIncarnationStoredBy(int peerId) {
+      return consensus.network.isIncarnationStoredBy(nodeId, peerId);
+    }
+
+    @Override
+    public long getFenceCount() {
+      return consensus.network.getIncarnations(nodeId).getFenceCount();
+    }
+
+    @Override
+    public void finalizeIncarnation() {
+      consensus.network.getIncarnations(nodeId).finalizeGeneration();
+    }
+
+    @Override
     public ReplicaState readState() {
       return new ReplicaState(
           log.term,

@@ -17,6 +17,7 @@ import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
+import dev.factd.transport.incarnation.Incarnation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -260,9 +261,33 @@ public final class SimulatedConsensus {
   public Disk copyDisk(int nodeId) {
     Disk copy = new Disk();
     copy.layout = getDisk(nodeId).layout;
+    copy.incarnations.putAll(getStoredIncarnations(nodeId));
     copy.quarantinedGroupIds.addAll(getDisk(nodeId).quarantinedGroupIds);
     getDisk(nodeId).logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copyFiles()));
     return copy;
+  }
+
+  /** Returns the mutable content of a node's file of incarnations. */
+  public Map<Integer, Incarnation> getStoredIncarnations(int nodeId) {
+    return getDisk(nodeId).incarnations;
+  }
+
+  /** Removes a node's replicas, and returns the action that restores them and their disk. */
+  public Runnable detachNode(int nodeId) {
+    Disk disk = getDisk(nodeId);
+    PeerFilter peerFilter = Objects.requireNonNull(peerFilters.get(nodeId));
+    Map<Address, Replica> detached = new LinkedHashMap<>(replicas);
+    detached.keySet().removeIf(address -> address.nodeId != nodeId);
+    replicas.keySet().removeAll(detached.keySet());
+    List<Address> quarantined =
+        quarantinedAddresses.stream().filter(address -> address.nodeId == nodeId).toList();
+    quarantined.forEach(quarantinedAddresses::remove);
+    return () -> {
+      disks.put(nodeId, disk);
+      peerFilters.put(nodeId, peerFilter);
+      replicas.putAll(detached);
+      quarantinedAddresses.addAll(quarantined);
+    };
   }
 
   /** Replaces the disk of a node that is not running. */

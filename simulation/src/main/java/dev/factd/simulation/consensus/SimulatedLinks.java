@@ -9,6 +9,7 @@ import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.replica.ReplicaNetwork;
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -22,12 +23,14 @@ final class SimulatedLinks implements ReplicaNetwork {
   private final SimulatedConsensus consensus;
   private final int ownId;
   private final int groupId;
+  private final IncarnationTable incarnations;
   private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
 
   SimulatedLinks(SimulatedConsensus consensus, int ownId, int groupId) {
     this.consensus = consensus;
     this.ownId = ownId;
     this.groupId = groupId;
+    incarnations = consensus.network.getIncarnations(ownId);
   }
 
   @Override
@@ -74,7 +77,10 @@ final class SimulatedLinks implements ReplicaNetwork {
   }
 
   private void sendNow(int nodeId, Consumer<CoreReplica> handler) {
-    consensus.sendMessage(ownId, nodeId, groupId, peer -> handler.accept((CoreReplica) peer));
+    // A queued message must not leave as one of the node's next process.
+    if (incarnations.equals(consensus.network.getIncarnations(ownId))) {
+      consensus.sendMessage(ownId, nodeId, groupId, peer -> handler.accept((CoreReplica) peer));
+    }
   }
 
   @Override
@@ -82,17 +88,18 @@ final class SimulatedLinks implements ReplicaNetwork {
     return 0;
   }
 
-  // A simulated node has one process at a time.
   @Override
   public boolean isIncarnationStoredBy(int nodeId) {
-    return true;
+    return consensus.network.isIncarnationStoredBy(ownId, nodeId);
   }
 
   @Override
   public long getFenceCount() {
-    return 0;
+    return incarnations.getFenceCount();
   }
 
   @Override
-  public void finalizeIncarnation() {}
+  public void finalizeIncarnation() {
+    incarnations.finalizeGeneration();
+  }
 }

@@ -4,6 +4,8 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.transport.incarnation.Announcement;
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class Network {
   private Filter dropFilter = Filter.NONE;
   private Filter holdFilter = Filter.NONE;
   private long dropFilterTimeNanos;
+  private boolean isFencingEnabled;
   private final Map<Integer, NodeRouter> routers = new TreeMap<>();
 
   public Network(Scheduler scheduler) {
@@ -101,8 +104,8 @@ public final class Network {
   }
 
   /** Starts the routing of a new run of a node, on {@code loop}. */
-  public void attachNode(int nodeId, EventLoop loop) {
-    NodeRouter router = new NodeRouter(this, nodeId, loop);
+  public void attachNode(int nodeId, EventLoop loop, IncarnationTable incarnations) {
+    NodeRouter router = new NodeRouter(this, nodeId, loop, incarnations);
     routers.put(nodeId, router);
     router.repeatTicks();
   }
@@ -110,6 +113,41 @@ public final class Network {
   /** Returns whether the probes of {@code observerId} get no reply from {@code targetId}. */
   public boolean isSilent(int observerId, int targetId) {
     return getRouter(observerId).isSilent(targetId);
+  }
+
+  /** Returns the action that gives a node's address back to the process that has it now. */
+  public Runnable captureNode(int nodeId) {
+    NodeRouter router = getRouter(nodeId);
+    return () -> routers.put(nodeId, router);
+  }
+
+  /** From now on, each message carries its sender's incarnations, as in the transport. */
+  public void enableFencing() {
+    isFencingEnabled = true;
+  }
+
+  public IncarnationTable getIncarnations(int nodeId) {
+    return getRouter(nodeId).incarnations;
+  }
+
+  public boolean isIncarnationStoredBy(int nodeId, int peerId) {
+    return !isFencingEnabled || getIncarnations(nodeId).isStoredBy(peerId);
+  }
+
+  private Runnable addFenceCheck(int senderId, int receiverId, Runnable delivery) {
+    Announcement announcement = getIncarnations(senderId).getAnnouncement();
+    return () -> {
+      IncarnationTable receiver = getIncarnations(receiverId);
+      receiver.mergeAnnouncement(senderId, announcement);
+      // The transport records only a process that answers at its node's address.
+      if (getIncarnations(senderId).getAnnouncement().sender().processId()
+          == announcement.sender().processId()) {
+        receiver.recordProcess(senderId, announcement.sender());
+      }
+      if (receiver.isAdmitted(senderId, announcement.sender())) {
+        delivery.run();
+      }
+    };
   }
 
   NodeRouter getRouter(int nodeId) {
@@ -122,7 +160,13 @@ public final class Network {
 
   /** Runs {@code delivery} zero or more times. */
   public void sendMessage(int senderId, int receiverId, int channel, Runnable delivery) {
-    getRouter(senderId).sendMessage(receiverId, channel, delivery);
+    getRouter(senderId)
+        .sendMessage(
+            receiverId,
+            channel,
+            isFencingEnabled && senderId != receiverId
+                ? addFenceCheck(senderId, receiverId, delivery)
+                : delivery);
   }
 
   /** Filters and faults apply to each link of a relayed message. */

@@ -4,17 +4,20 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.transport.RouteTable;
+import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.List;
 
 /** Routes the messages of one run of a node with the production {@link RouteTable}. */
 final class NodeRouter implements RouteTable.Links {
+  final IncarnationTable incarnations;
   private final Network network;
   private final int nodeId;
   private final EventLoop loop;
   private final RouteTable routes = new RouteTable(this);
 
   /** The node probes and forwards only while {@code loop} runs. */
-  NodeRouter(Network network, int nodeId, EventLoop loop) {
+  NodeRouter(Network network, int nodeId, EventLoop loop, IncarnationTable incarnations) {
+    this.incarnations = incarnations;
     this.network = network;
     this.nodeId = nodeId;
     this.loop = loop;

@@ -19,6 +19,7 @@ public final class SimulatedProcess {
   private long disturbedUntilNanos = -1;
   private double stepPauseProbability;
   private boolean isRunning = true;
+  private boolean isSuspended;
 
   /** The clock has a random origin, and its rate is within {@code maxClockDrift} of 1. */
   public SimulatedProcess(Scheduler scheduler, String name, double maxClockDrift) {
@@ -62,9 +63,16 @@ public final class SimulatedProcess {
     loops.forEach(loop -> loop.pause(durationNanos));
   }
 
+  /** Stops all loops, or lets them continue. */
+  public void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
+    disturbedUntilNanos = Math.max(disturbedUntilNanos, scheduler.getTimeNanos());
+    loops.forEach(Loop::scheduleStep);
+  }
+
   /** Returns whether no loop was paused and the clock did not jump since a scheduler time. */
   public boolean isUndisturbedSince(long timeNanos) {
-    return disturbedUntilNanos < timeNanos;
+    return !isSuspended && disturbedUntilNanos < timeNanos;
   }
 
   public boolean isRunning() {
@@ -137,7 +145,10 @@ public final class SimulatedProcess {
     }
 
     private void scheduleStep() {
-      if (isRunning && !isStepScheduled && !(tasks.isEmpty() && urgentTasks.isEmpty())) {
+      if (isRunning
+          && !isSuspended
+          && !isStepScheduled
+          && !(tasks.isEmpty() && urgentTasks.isEmpty())) {
         isStepScheduled = true;
         long waitNanos = Math.max(pausedUntilNanos, busyUntilNanos) - scheduler.getTimeNanos();
         scheduler.schedule(
@@ -146,7 +157,7 @@ public final class SimulatedProcess {
     }
 
     private void runNextTask() {
-      if (isRunning && pausedUntilNanos <= scheduler.getTimeNanos()) {
+      if (isRunning && !isSuspended && pausedUntilNanos <= scheduler.getTimeNanos()) {
         Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
         busyUntilNanos =
             scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
