@@ -85,6 +85,7 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
     }
     if (hasAnswer) {
       getNode().getHealth().recordResponse(nowNanos, latencyNanos);
+      pipeline.postponeTick(getNode());
     }
     pipeline.recordResponse(nowNanos - latencyNanos);
   }

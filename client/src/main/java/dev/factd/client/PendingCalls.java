@@ -1,7 +1,5 @@
 package dev.factd.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
 import dev.factd.protocol.ErrorCode;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -30,6 +29,9 @@ final class PendingCalls<R, C extends Call<R>> {
 
   /** A batch takes calls for this long, so a call's timeout is at most this much too short. */
   private static final long MAX_BATCH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Most batches finish within this time, and never need the timer of their deadline. */
+  private static final long TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** If a user's callback blocks the thread that fails a batch, another continues after this. */
   private static final long EXPIRY_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -54,6 +56,7 @@ final class PendingCalls<R, C extends Call<R>> {
 
   private boolean isDrainQueued;
   private boolean hasFullBatch;
+  private boolean hasBatchWithoutTimer;
 
   /**
    * @param drainTask runs on the I/O thread when there is a first unsent call or full batch
@@ -189,8 +192,27 @@ final class PendingCalls<R, C extends Call<R>> {
     openBatchesByOptions.put(options, batch);
     unsentBatches.add(batch);
     batches.add(batch);
-    batch.timer = Timers.schedule(() -> expireBatch(batch), timeoutNanos);
+    if (timeoutNanos <= TIMER_DELAY_NANOS) {
+      startTimer(batch, nowNanos);
+    } else if (!hasBatchWithoutTimer) {
+      hasBatchWithoutTimer = true;
+      var unused = Timers.schedule(this::startTimers, TIMER_DELAY_NANOS);
+    }
     return batch;
+  }
+
+  private synchronized void startTimers() {
+    hasBatchWithoutTimer = false;
+    long nowNanos = System.nanoTime();
+    for (Batch<C> batch : batches) {
+      if (batch.timer == null) {
+        startTimer(batch, nowNanos);
+      }
+    }
+  }
+
+  private void startTimer(Batch<C> batch, long nowNanos) {
+    batch.timer = Timers.schedule(() -> expireBatch(batch), batch.getRemainingNanos(nowNanos));
   }
 
   private synchronized void sealBatch(Batch<C> batch) {
@@ -230,7 +252,10 @@ final class PendingCalls<R, C extends Call<R>> {
       synchronized (this) {
         batches.remove(batch);
       }
-      requireNonNull(batch.timer).cancel(false);
+      Future<?> timer = batch.timer;
+      if (timer != null) {
+        timer.cancel(false);
+      }
       batchListener.accept(batch);
     }
   }

@@ -136,7 +136,9 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (cluster.isClosed()) {
       onClose();
     } else if (canSend()) {
-      retries.sendRetries(System.nanoTime(), this::sendCalls);
+      long nowNanos = System.nanoTime();
+      budget.advanceTime(nowNanos);
+      retries.sendRetries(nowNanos, this::sendCalls);
       Batch<C> batch;
       while (window.isOpen() && (batch = pendingCalls.pollUnsentBatch()) != null) {
         sendBatch(batch);
@@ -248,6 +250,19 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       attempt.retry = addRetry(attempt, isOverload, nowNanos);
     }
     retries.addCall(attempt.retry, call);
+  }
+
+  /** Skips the ticks that a response of {@code node} has made unnecessary. */
+  final void postponeTick(NodeConnection node) {
+    attemptsByNode.values().removeIf(Set::isEmpty);
+    if (!needsTick()) {
+      tickTask.stop();
+    } else if (!isWaitingForWindow
+        && retries.isEmpty()
+        && attemptsByNode.size() == 1
+        && attemptsByNode.containsKey(node)) {
+      tickTask.postpone(NodeHealth.MIN_SILENCE_NANOS + node.getHealth().getRoundTripNanos());
+    }
   }
 
   final void runOnIoThread(Runnable task) {

@@ -164,11 +164,13 @@ final class Dispatcher {
         flushUrgentResult(task);
       }
     }
+    scheduleTick();
   }
 
   void handleStreamEnd(WorkStream stream, Status status) {
     streams.removeStream(stream, status);
     leases.abandonVoidTasks(task -> stream.equals(task.resultStream));
+    scheduleTick();
   }
 
   private WorkStream openStream(NodeConnection node) {
@@ -185,7 +187,6 @@ final class Dispatcher {
       newTasks.add(task);
     }
 
-    tickTask.start();
     if (leases.recordLeader(batch, stream)) {
       queueTasks(newTasks, nowNanos);
     } else {
@@ -244,6 +245,23 @@ final class Dispatcher {
     flushNanos = System.nanoTime();
     collectResults();
     streams.getStreams().forEach(WorkStream::flush);
+    scheduleTick();
+  }
+
+  /** A worker that only waits for outcomes needs no tick before its next heartbeat. */
+  private void scheduleTick() {
+    if (isDraining || isSaturated || !leases.awaitsOnlyOutcomes() || slots.getFailure() != null) {
+      tickTask.start();
+    } else if (leases.isEmpty()) {
+      tickTask.stop();
+    } else {
+      long nowNanos = System.nanoTime();
+      long delayNanos = WorkStream.HEARTBEAT_INTERVAL_NANOS;
+      for (WorkStream stream : streams.getStreams()) {
+        delayNanos = Math.min(delayNanos, stream.getHeartbeatDelayNanos(nowNanos));
+      }
+      tickTask.postpone(Math.max(0, delayNanos));
+    }
   }
 
   private void collectResults() {
@@ -301,7 +319,8 @@ final class Dispatcher {
     leases.retryResults(nowNanos);
     streams.getStreams().forEach(stream -> stream.sendHeartbeatIfDue(nowNanos));
 
-    return !leases.isEmpty() || isDraining || isSaturated;
+    scheduleTick();
+    return false;
   }
 
   /** Reports a run that will not be queued again. The report travels with the next message. */

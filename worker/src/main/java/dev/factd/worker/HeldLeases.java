@@ -67,6 +67,11 @@ final class HeldLeases {
     return unfinishedCount;
   }
 
+  /** Returns whether every lease has its result on a stream. */
+  boolean awaitsOnlyOutcomes() {
+    return unfinishedCount == 0 && unroutedTasks.isEmpty();
+  }
+
   boolean isStopped() {
     return isStopped;
   }

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 /** Assembles the messages of one node's Work stream. I/O thread only. */
 final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   /** With the dispatcher's tick, this keeps the gap between messages under 100 ms. */
-  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+  static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
   /** The silence after which the followers of a leader start an election. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -93,8 +93,12 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
     sendMessage();
   }
 
+  long getHeartbeatDelayNanos(long nowNanos) {
+    return leaseCount == 0 ? Long.MAX_VALUE : sentNanos + HEARTBEAT_INTERVAL_NANOS - nowNanos;
+  }
+
   void sendHeartbeatIfDue(long nowNanos) {
-    if (leaseCount > 0 && nowNanos - sentNanos >= HEARTBEAT_INTERVAL_NANOS) {
+    if (getHeartbeatDelayNanos(nowNanos) <= 0) {
       sendMessage();
     }
   }

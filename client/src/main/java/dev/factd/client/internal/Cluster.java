@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -142,17 +143,21 @@ public final class Cluster {
 
   /** Runs a task after a delay, unless the cluster is closed by then. */
   public void schedule(Runnable task, long delayNanos) {
-    if (!isClosed) {
-      var unused =
-          loop.schedule(
-              () -> {
-                if (!isClosed) {
-                  loop.execute(task); // Unlike a scheduled future, this logs an exception.
-                }
-              },
-              delayNanos,
-              TimeUnit.NANOSECONDS);
+    var unused = scheduleCancellable(task, delayNanos);
+  }
+
+  Future<?> scheduleCancellable(Runnable task, long delayNanos) {
+    if (isClosed) {
+      return CompletableFuture.completedFuture(null);
     }
+    return loop.schedule(
+        () -> {
+          if (!isClosed) {
+            loop.execute(task); // Unlike a scheduled future, this logs an exception.
+          }
+        },
+        delayNanos,
+        TimeUnit.NANOSECONDS);
   }
 
   public boolean isIoThread() {
@@ -415,10 +420,10 @@ public final class Cluster {
         .forEach(endpoint -> endpoint.checkIsolation(isIsolated && isLoadBalancer(endpoint)));
     if (needsEveryNode) {
       members.forEach(NodeConnection::maintainRoute);
-      refreshTopology(); // A new member needs a stream before it leads a shard.
-    } else if (isReceivingOlderTopologies
-        || !hasTopology()
-        || nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
+    }
+    // A new member needs a stream before it leads a shard.
+    long intervalNanos = needsEveryNode ? POLL_INTERVAL_NANOS / 2 : POLL_INTERVAL_NANOS;
+    if (isReceivingOlderTopologies || !hasTopology() || nowNanos - pollNanos >= intervalNanos) {
       refreshTopology();
     }
     selector.measureNodes(nowNanos);

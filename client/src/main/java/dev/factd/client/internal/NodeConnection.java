@@ -28,8 +28,8 @@ public final class NodeConnection {
 
   // A route that is silent for the first count of ticks is polled. At the second, others are
   // probed.
-  private static final int POLL_TICK_COUNT = 3;
-  private static final int SUSPECT_TICK_COUNT = 5;
+  private static final int POLL_TICK_COUNT = NodeStream.PROBE_TICK_COUNT + 1;
+  private static final int SUSPECT_TICK_COUNT = POLL_TICK_COUNT + 2;
 
   /**
    * The route changes this long after a relay has answered. A node that has just resumed or

@@ -17,13 +17,16 @@ public final class NodeHealth {
   static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   // The bounds of the silence after which a node with outstanding requests is probed.
-  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  public static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   /** A node in use is measured after this many requests, which bounds the cost of measuring. */
   private static final int REQUESTS_PER_PROBE = 32;
+
+  /** The same, while the node's responses show that it is not slow. */
+  private static final int FAST_REQUESTS_PER_PROBE = 1024;
 
   // A slow start lasts 10 times the preceding fault, within these bounds. After an outage, a node
   // has a backlog, or code to compile. See journal/failover.md.
@@ -54,6 +57,11 @@ public final class NodeHealth {
   private long requestNanos;
 
   private int unprobedRequestCount;
+  private int uncheckedRequestCount;
+
+  /** The lowest latency of a response since {@code uncheckedRequestCount} was 0. */
+  private long fastestResponseNanos = Long.MAX_VALUE;
+
   private long roundTripNanos = TimeUnit.MILLISECONDS.toNanos(1);
 
   /**
@@ -84,7 +92,7 @@ public final class NodeHealth {
   }
 
   public void recordRequest(long nowNanos) {
-    unprobedRequestCount++;
+    uncheckedRequestCount++;
     if (requestNanos - responseNanos <= 0) {
       requestNanos = nowNanos;
     }
@@ -93,6 +101,7 @@ public final class NodeHealth {
   /** Records a response that needed a barrier. {@code latencyNanos} bounds the round trip. */
   public void recordResponse(long nowNanos, long latencyNanos) {
     responseNanos = nowNanos;
+    fastestResponseNanos = Math.min(fastestResponseNanos, latencyNanos);
     roundTripNanos += Math.min(0, latencyNanos - roundTripNanos) / 8;
     setState(nowNanos, true, isSlow);
   }
@@ -144,9 +153,19 @@ public final class NodeHealth {
     sendProbe(nowNanos);
   }
 
-  /** Probes the node if it has had enough requests since the last call that returned true. */
-  boolean probeIfUsed(long nowNanos) {
-    if (unprobedRequestCount < REQUESTS_PER_PROBE) {
+  /**
+   * Probes the node if it has had enough requests since the last call that returned true. It takes
+   * more of them while responses arrive within {@code fastNanos}.
+   */
+  boolean probeIfUsed(long nowNanos, long fastNanos) {
+    if (uncheckedRequestCount < REQUESTS_PER_PROBE) {
+      return false;
+    }
+    boolean isFast = fastestResponseNanos < fastNanos;
+    unprobedRequestCount += uncheckedRequestCount;
+    uncheckedRequestCount = 0;
+    fastestResponseNanos = Long.MAX_VALUE;
+    if (isFast && unprobedRequestCount < FAST_REQUESTS_PER_PROBE) {
       return false;
     }
     unprobedRequestCount = 0;
@@ -157,6 +176,11 @@ public final class NodeHealth {
   /** Returns the lowest latency of the last probes, or {@code Long.MAX_VALUE} before the first. */
   long getLatencyNanos() {
     return Longs.min(latencySamples);
+  }
+
+  /** Returns whether further probes could change the node's share. */
+  boolean needsSamples() {
+    return isSlow || sampleCount < latencySamples.length;
   }
 
   /** Marks the node as slow if each of its last probes took longer than {@code limitNanos}. */

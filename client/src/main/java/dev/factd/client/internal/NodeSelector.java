@@ -39,13 +39,22 @@ public final class NodeSelector {
   private List<NodeConnection> nodes = List.of();
 
   private int probeIndex;
+
+  /** A response within this time shows that its node is not slow. 0 while a node needs samples. */
+  private long fastNanos;
+
   private List<Integer> slowNodeIds = List.of();
 
   NodeSelector() {}
 
   /** Returns whether any node can take a call. */
   public boolean hasNode() {
-    return nodes.stream().anyMatch(NodeConnection::isDirect);
+    for (NodeConnection node : nodes) {
+      if (node.isDirect()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -135,6 +144,7 @@ public final class NodeSelector {
   /** Probes the nodes in use and one other, and compares all with the fastest. */
   void measureNodes(long nowNanos) {
     boolean isActive = false;
+    boolean needsSamples = false;
     long bestNanos = NodeHealth.PROBE_TIMEOUT_NANOS;
     for (NodeConnection node : nodes) {
       NodeHealth health = node.getHealth();
@@ -142,7 +152,8 @@ public final class NodeSelector {
         continue;
       }
       if (health.isResponsive()) {
-        isActive |= health.probeIfUsed(nowNanos);
+        isActive |= health.probeIfUsed(nowNanos, fastNanos);
+        needsSamples |= health.needsSamples();
         bestNanos = Math.min(bestNanos, health.getLatencyNanos());
       } else {
         health.sendProbe(nowNanos);
@@ -154,6 +165,7 @@ public final class NodeSelector {
       nodes.get(probeIndex).getHealth().sendProbe(nowNanos);
     }
     long limitNanos = bestNanos + bestNanos / 2 + LATENCY_TOLERANCE_NANOS;
+    fastNanos = needsSamples ? 0 : limitNanos;
     nodes.forEach(node -> node.getHealth().applyLatencyLimit(nowNanos, limitNanos));
   }
 

@@ -14,7 +14,8 @@ public abstract class NodeStream<Q, R extends Message> {
   /** A message that is assembled from smaller items is sent once it reaches this size. */
   public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
-  private static final int PROBE_TICK_COUNT = 5;
+  /** The probe's response spares the route a poll, which costs several times as much. */
+  static final int PROBE_TICK_COUNT = 3;
 
   /** While gRPC still holds unsent requests, the stream's timeout is this many times as long. */
   private static final int UPLOAD_TIMEOUT_FACTOR = 4;

@@ -1,14 +1,20 @@
 package dev.factd.client.internal;
 
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** A timer that runs only while its task has work, so an idle client sleeps. I/O thread only. */
+/**
+ * A timer that runs only while its task has work. A wake-up of the I/O thread costs about as much
+ * as a message does. I/O thread only.
+ */
 public final class PeriodicTask {
   private final Cluster cluster;
   private final long intervalNanos;
   private final BooleanSupplier task;
-  private boolean isScheduled;
+  private @Nullable Future<?> timer;
+  private boolean isPostponed;
 
   /** {@code task} returns whether it must run again. */
   public PeriodicTask(Cluster cluster, Duration interval, BooleanSupplier task) {
@@ -17,17 +23,37 @@ public final class PeriodicTask {
     this.task = task;
   }
 
-  /** Schedules the next run, unless it is already scheduled. */
+  /** Schedules a run within the interval, unless there is one already. */
   public void start() {
-    if (!isScheduled) {
-      isScheduled = true;
-      cluster.schedule(this::runTask, intervalNanos);
+    if (isPostponed) {
+      stop();
+    }
+    if (timer == null) {
+      timer = cluster.scheduleCancellable(this::runTask, intervalNanos);
     }
   }
 
+  /** Moves the next run to {@code delayNanos} from now, until the next {@link #start}. */
+  public void postpone(long delayNanos) {
+    stop();
+    if (timer == null) {
+      isPostponed = true;
+      timer = cluster.scheduleCancellable(this::runTask, delayNanos);
+    }
+  }
+
+  /** Cancels the next run, unless it is already due. */
+  public void stop() {
+    if (timer != null && timer.cancel(false)) {
+      timer = null;
+    }
+    isPostponed = false;
+  }
+
   private void runTask() {
-    isScheduled = false;
-    if (task.getAsBoolean()) {
+    timer = null;
+    isPostponed = false;
+    if (task.getAsBoolean() && !isPostponed) {
       start();
     }
   }

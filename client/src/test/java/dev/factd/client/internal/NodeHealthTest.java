@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeHealthTest {
   private long nowNanos;
@@ -57,6 +59,21 @@ class NodeHealthTest {
     }
     assertThat(probeCount).isEqualTo(1);
     assertThat(health.isResponsive()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "20, 32"})
+  void fastResponsesReplaceMostProbes(int latencyMillis, int expectedProbeCount) {
+    for (int count = 0; count < 1024; count++) {
+      health.recordRequest(nowNanos);
+      advanceClock(latencyMillis);
+      health.recordResponse(nowNanos, MILLISECONDS.toNanos(latencyMillis));
+      if (health.probeIfUsed(nowNanos, MILLISECONDS.toNanos(10))) {
+        health.recordProbeResult(nowNanos, true);
+      }
+    }
+
+    assertThat(probeCount).isEqualTo(expectedProbeCount);
   }
 
   @Test
