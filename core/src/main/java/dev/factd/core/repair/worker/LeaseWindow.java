@@ -11,6 +11,9 @@ final class LeaseWindow {
   /** Covers the batching of results and leases, and the variance of the compute times. */
   private static final long MIN_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
+  /** The slots of a small worker together prefetch this much, so that its messages hold batches. */
+  private static final long MIN_WORKER_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(36);
+
   /** The worker's round trip, the barrier's, and one for their variance. */
   private static final int PREFETCH_ROUND_TRIPS = 3;
 
@@ -40,9 +43,11 @@ final class LeaseWindow {
   }
 
   /** Takes and returns the part of a slot that a lease of {@code computeNanos} keeps busy. */
-  double acquireSlots(long computeNanos, int resultBytes) {
+  double acquireSlots(long computeNanos, int resultBytes, int slotCount) {
+    long prefetchNanos =
+        Math.max(MIN_PREFETCH_NANOS, MIN_WORKER_PREFETCH_NANOS / Math.max(1, slotCount));
     double cycleNanos =
-        computeNanos + MIN_PREFETCH_NANOS + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
+        computeNanos + prefetchNanos + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
     double slots = Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT);
     slots = Math.max(slots, (double) resultBytes / MAX_RESULT_BYTES_PER_SLOT);
     if (slots >= WHOLE_SLOT_THRESHOLD) {

@@ -26,6 +26,12 @@ public final class WorkerLink {
   boolean isAdmitted;
 
   int leaseCount;
+
+  // The state of WorkerAffinity.
+  int homeShard;
+  boolean mayYield;
+  boolean isYielded;
+  boolean isProbed;
   // Consecutive for consecutive shards, from a start that differs between workers.
   private final int position;
   private long leasedBytes;
@@ -81,6 +87,16 @@ public final class WorkerLink {
         && (slotCount == 0 || window.getUsage(slotCount, shardCount, position) < windowCount);
   }
 
+  /** Whether the worker takes leases, and is likely to complete them. */
+  boolean isUsable() {
+    return isAdmitted
+        && session.getMaxLeaseCount() > 0
+        && offers.values().stream()
+            .flatMap(List::stream)
+            .filter(Offer::isCurrent)
+            .allMatch(Offer::isHealthy);
+  }
+
   /** Whether a further lease would probably start at once. */
   boolean hasIdleSlots() {
     int heldCount =
@@ -97,15 +113,19 @@ public final class WorkerLink {
     return null;
   }
 
-  /** Applies the worker's last message to the window and to a suspension. */
-  void refresh(long now) {
+  /**
+   * Applies the worker's last message to the window and to a suspension. Returns whether it is new.
+   */
+  boolean refresh(long now) {
     long messageNanos = session.getLastMessageNanos();
-    if (messageNanos != resizedMessageNanos || leaseCount == 0) {
+    boolean isNewMessage = messageNanos != resizedMessageNanos;
+    if (isNewMessage || leaseCount == 0) {
       resizedMessageNanos = messageNanos;
       window.resize(session.getSlotCount(), leaseCount, session.getHeldLeaseCount());
     }
     isSilent &= messageNanos - suspendedNanos <= 0;
     isStalled &= isSilent;
     isSuspended &= isSilent && now - suspendedNanos < MAX_SUSPENSION_NANOS;
+    return isNewMessage;
   }
 }

@@ -30,6 +30,7 @@ public final class WorkerPool {
   // Has every worker with room for a lease, in the order of their turns, and may have others.
   private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
   private final List<WorkerLink> linksWithUnsentLeases = new ArrayList<>();
+  private final WorkerAffinity affinity;
   private long roundTripNanos;
 
   /** {@code onFunctionChange} is called after a function's version or workers have changed. */
@@ -38,6 +39,7 @@ public final class WorkerPool {
     this.term = term;
     this.shardCount = shardCount;
     this.onFunctionChange = onFunctionChange;
+    affinity = new WorkerAffinity(term.shard(), links.values(), candidates::add);
   }
 
   public Collection<FunctionState> getFunctions() {
@@ -80,6 +82,7 @@ public final class WorkerPool {
   public void addWorker(WorkerSession session) {
     WorkerLink link = new WorkerLink(session, term.shard());
     links.put(session, link);
+    affinity.onWorkersChange();
     for (int index = 0; index < session.hello.getFunctionsCount(); index++) {
       FunctionState function = getFunction(session.hello.getFunctions(index).getFunction());
       Offer offer = new Offer(link, function, index);
@@ -106,6 +109,7 @@ public final class WorkerPool {
     WorkerLink link = links.remove(session);
     if (link != null) {
       link.isAdmitted = false;
+      affinity.onWorkersChange();
       candidates.remove(link);
       link.offers.forEach(
           (function, offers) -> {
@@ -121,11 +125,13 @@ public final class WorkerPool {
   public void refreshWorker(WorkerSession session, long now) {
     WorkerLink link = links.get(session);
     if (link != null) {
-      link.refresh(now);
+      if (link.refresh(now)) {
+        affinity.recordMessage(link);
+      }
       if (link.isSuspended) {
         // A silent worker loses its turn, or it would get every retry that follows a suspension.
         candidates.remove(link);
-      } else {
+      } else if (!link.isYielded) {
         candidates.add(link);
       }
     }
@@ -150,7 +156,7 @@ public final class WorkerPool {
   public @Nullable Offer findOffer(FunctionState function, long now) {
     for (Iterator<WorkerLink> iterator = candidates.iterator(); iterator.hasNext(); ) {
       WorkerLink link = iterator.next();
-      if (!link.hasRoom(shardCount.getAsInt(), 1)) {
+      if (link.isYielded || !link.hasRoom(shardCount.getAsInt(), 1)) {
         iterator.remove();
         continue;
       }
@@ -159,6 +165,7 @@ public final class WorkerPool {
         return offer;
       }
     }
+    affinity.recordBacklog();
     return null;
   }
 
@@ -209,7 +216,9 @@ public final class WorkerPool {
       sendLeases(now);
     }
     return link.window.acquireSlots(
-        offer.function.getPrefetchComputeNanos(), offer.function.getResultBytes());
+        offer.function.getPrefetchComputeNanos(),
+        offer.function.getResultBytes(),
+        link.session.getSlotCount());
   }
 
   /** {@code slots} is the result of {@link #addLease}. */
@@ -234,6 +243,7 @@ public final class WorkerPool {
   /** Applies heartbeats and, near the limit, forgets the functions that nothing uses. */
   public void tick(long now) {
     links.keySet().forEach(session -> refreshWorker(session, now));
+    affinity.tick(shardCount.getAsInt());
     if (functions.size() > Limits.MAX_FUNCTION_COUNT / 2) {
       functions.values().removeIf(FunctionState::isUnused);
     }

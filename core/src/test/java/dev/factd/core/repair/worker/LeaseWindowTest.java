@@ -13,7 +13,7 @@ class LeaseWindowTest {
 
     int leaseCount = 0;
     for (; window.getUsage(1, 1, 0) < 1; leaseCount++) {
-      window.acquireSlots(20_000, resultBytes);
+      window.acquireSlots(20_000, resultBytes, 1);
     }
 
     assertThat(leaseCount).isEqualTo(expectedCount);
