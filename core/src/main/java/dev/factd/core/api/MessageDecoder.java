@@ -25,6 +25,10 @@ public final class MessageDecoder<T extends Message> {
     return parser.parseFrom(input);
   }
 
+  public T decodeRequest(byte[] bytes) throws InvalidProtocolBufferException {
+    return parser.parseFrom(bytes);
+  }
+
   /** Reads what {@link Message#writeDelimitedTo} wrote. */
   public T decodeDelimited(InputStream input) throws InvalidProtocolBufferException {
     return parser.parseDelimitedFrom(input);

@@ -11,6 +11,7 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -54,12 +55,14 @@ final class LocalLookups {
   private final LookupForwarder forwarder;
   private final ReadSampler sampler;
   private final LookupCounters counters;
+  private final CoalescedTask barrierTask;
   private final CoalescedTask readTask;
   private final DelayLimit delayLimit = new DelayLimit("lookups", MIN_OVERLOAD_KEY_COUNT);
 
   // The reads whose barrier has completed.
   private final ArrayDeque<Read> readyReads = new ArrayDeque<>();
   private long readyCost;
+  private List<Read> arrivedReads = new ArrayList<>();
 
   LocalLookups(
       LookupHost host,
@@ -72,6 +75,7 @@ final class LocalLookups {
     this.forwarder = forwarder;
     this.sampler = sampler;
     this.counters = counters;
+    barrierTask = new CoalescedTask(loop, this::awaitBarrier);
     readTask = new CoalescedTask(loop, this::runReadStep);
   }
 
@@ -95,11 +99,19 @@ final class LocalLookups {
     if (read.forwardedIndexes.cardinality() == read.keys.size()) {
       counters.unreadKeys.release(read.getCost());
     } else {
-      host.barrier()
-          .await(
-              () -> loop.execute(() -> addReadyRead(read)),
-              error -> loop.execute(() -> failRead(read, error.getDetail())));
+      arrivedReads.add(read);
+      barrierTask.queueRun();
     }
+  }
+
+  /** The calls of all connections that were ready together share the hand-offs of one barrier. */
+  private void awaitBarrier() {
+    List<Read> reads = arrivedReads;
+    arrivedReads = new ArrayList<>();
+    host.barrier()
+        .await(
+            () -> loop.execute(() -> reads.forEach(this::addReadyRead)),
+            error -> loop.execute(() -> reads.forEach(read -> failRead(read, error.getDetail()))));
   }
 
   /** The leader runs its own barrier, so a key that has no current copy needs none here. */

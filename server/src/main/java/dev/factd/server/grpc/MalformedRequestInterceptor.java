@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.factd.core.api.MessageDecoder;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -15,6 +16,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +27,9 @@ import java.util.Objects;
  * that a change may have been applied.
  */
 final class MalformedRequestInterceptor implements ServerInterceptor {
+  /** The parser allocates a buffer of this size for each stream. */
+  private static final int STREAM_BUFFER_BYTES = 4096;
+
   /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
   static ServerServiceDefinition wrapService(BindableService service) {
     ServerServiceDefinition original = service.bindService();
@@ -63,9 +68,13 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
           @Override
           public Object parse(InputStream stream) {
             try {
-              return decoder.decodeRequest(stream);
+              return stream instanceof KnownLength && stream.available() < STREAM_BUFFER_BYTES
+                  ? decoder.decodeRequest(stream.readNBytes(stream.available()))
+                  : decoder.decodeRequest(stream);
             } catch (InvalidProtocolBufferException e) {
               return e;
+            } catch (IOException e) {
+              return new InvalidProtocolBufferException(e);
             }
           }
         };
