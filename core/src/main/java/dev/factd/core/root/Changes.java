@@ -4,6 +4,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,12 +25,15 @@ final class Changes {
   }
 
   /**
-   * Returns the keys that the entry's applied writes name. {@code responses} is parallel to them.
+   * Returns the keys that the entry's applied writes name. {@code responses} is parallel to them. A
+   * retry of a write that an earlier entry has applied does not count.
    */
-  static long[] collectWrittenHashes(RootEntry entry, List<WriteResponse> responses) {
+  static long[] collectWrittenHashes(
+      long revision, RootEntry entry, List<WriteResponse> responses) {
     LongSet hashes = new LongOpenHashSet();
     for (int index = 0; index < responses.size(); index++) {
-      if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+          && Revisions.getEntryRevision(responses.get(index)) == revision) {
         for (Change change : entry.getWrites(index).getRequest().getChangesList()) {
           if (!change.hasSetHoldPolicy()) {
             hashes.add(getHash(change));
