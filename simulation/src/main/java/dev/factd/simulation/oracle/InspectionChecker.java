@@ -90,6 +90,7 @@ final class InspectionChecker {
   /** An overwritten write reports the index before its entry. */
   private static boolean mayShareEntry(History.Write write, long revision) {
     return write.response == null
+        || Revisions.getEntryRevision(write.response) == revision
         || write.response.getRevision() == revision
         || write.response.getRevision() == revision + 1;
   }
