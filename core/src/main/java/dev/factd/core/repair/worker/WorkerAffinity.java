@@ -111,7 +111,7 @@ final class WorkerAffinity {
   /** Consecutive probes go to consecutive ranges, and each round to other workers in them. */
   private void probeWorkers(List<WorkerLink> ring) {
     for (int offset = 0; offset < Math.min(PROBES_PER_TICK, 1 + ring.size() / 8); offset++) {
-      long step = probeCount + offset;
+      long step = (long) probeCount + offset;
       long index = step * ring.size() / ringShardCount + step / ringShardCount + shard;
       WorkerLink link = ring.get((int) (index % ring.size()));
       link.isProbed |= link.isYielded;
