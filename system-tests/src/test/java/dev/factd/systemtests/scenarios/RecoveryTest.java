@@ -495,7 +495,10 @@ class RecoveryTest {
     survivor.restoreDataDirectory();
     if (isHolderMember) {
       survivor.restart();
-      cluster.getClient().addNode(holder.getNodeInfo());
+      // Until the recovery, the rolled-back node refuses the clients that have seen the split.
+      try (FactdClient newClient = FactdClient.connect(cluster.getOptions())) {
+        newClient.addNode(holder.getNodeInfo());
+      }
       cluster.getProcesses().waitUntilReady(List.of(holder), TIMEOUT);
       survivor.kill();
     }
