@@ -123,6 +123,9 @@ final class SpreadsheetRowFilter {
             || row.cells().containsKey(valueColumn + Columns.BASE64_SUFFIX))) {
       return true;
     }
+    if (heading.codePoints().noneMatch(Character::isLetter)) {
+      return true; // It is a record that lacks a cell, which the parser refuses.
+    }
     String cause =
         "the %s is empty, and '%s' looks like a section heading"
             .formatted(hasKey(row) ? Columns.FUNCTION : keyColumn, heading);

@@ -83,7 +83,7 @@ class InputFileTest {
         "title\nkey,value\na,\"two\nlines\"\n\nb,1,5\n,2\nc\na,3\nd,%s\ne,\"open\nf,1\n"
             .formatted("x".repeat(Limits.MAX_VALUE_BYTES + 1)),
         "line 6: column 3 has no name",
-        "line 7: the key is empty",
+        "line 7: key is empty",
         "line 8: the value of 'c' is blank",
         "line 9: the key 'a' is also on line 3",
         "line 10: value has 1048577 bytes",
