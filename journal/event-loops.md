@@ -13,7 +13,7 @@ The floor for a message is one wake-up, that of the thread which reads and handl
 | Part | Job |
 | --- | --- |
 | `ShardLoop` | One shard's tasks, run in slices of 200 µs on an I/O thread. A slice ends with the tasks of `executeAtIterationEnd`. A shard can change its thread between two slices. |
-| `LoopBalancer` | All shards start on thread 0. A thread that is over 60% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 40%. |
+| `LoopBalancer` | All shards start on thread 0. A thread that is over 30% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 20%. |
 | `ShardThreads` | Starts a thread when it first gets a shard, up to the core count. So a local cluster needs no division of the cores. |
 | `GroupLinks` | One connection between the threads `i` of two nodes, opened on first use. Nodes tell each other which thread runs each group, and `sendToGroup` uses the receiver's. The lanes take over during a relay, and for 60 s after a failure. |
 
@@ -30,7 +30,7 @@ Messages between shard leaders use these links. SOFAJRaft's do not, because its 
 ## Measurements
 
 `factd bench --workload workloads/fulwood-small.json --duration 34`, and `--peak --peak-phase 5s`, on a quiet machine with 32 cores. Three alternating runs each,
-with SOFAJRaft, and no violation. The movable loops and the links were timed only together.
+with SOFAJRaft, and no violation. The movable loops and the links were timed only together, with thresholds of 60% and 40%.
 
 | Measure | Before | After |
 | --- | --- | --- |
@@ -40,6 +40,19 @@ with SOFAJRaft, and no violation. The movable loops and the links were timed onl
 | In the third storm | 5.3, 4.9, 5.4 | 4.8, 5.2, 3.9 |
 | Stale-hit p99 of the third storm, ms | 100, 97, 98 | **127, 144, 111** |
 | Peak commits, thousand/s | 310, 358, 309 | 345, 342, 341 |
+
+Variants, on the same kind of machine, with half of that graph, storms at 3, 9 and 15 s, and 20 s in all. The first storm meets cold code, so the p99s are high and noisy.
+`experiments/event-loops/variants.patch` has the last two.
+
+| Variant | Server CPU time, s | Lookup p99, ms | Stale-hit p50, ms | Stale-hit p99, ms |
+| --- | --- | --- | --- | --- |
+| As above | 180, 168, 165 | 51, 129, 24 | 48, 41, 33 | 323, 345, 280 |
+| **Thresholds of 30% and 20%, and timers below 5 ms on the timer thread** | 168, 174, 181 | 16, 41, 20 | 27, 30, 33 | 284, 249, 315 |
+| 2 client threads instead of 8 | 162, 171, 161 | 38, 41, 37 | 28, 33, 32 | 275, 307, 281 |
+| The node loop is shard thread 0 | 151, 161, 155 | 21, 31, 55 | 31, 39, 36 | 352, 273, 348 |
+
+The second is the default, to undo the loss in the stale hits. Its ranges overlap those of the first, its two parts were not timed separately, and the first table was not repeated with it.
+The last saves 8% of the CPU time, but raises the lookup p50 from 1.2-1.4 to 1.4-1.6 ms, and lets a long step of a shard delay barriers. Try it again once all steps are short.
 
 One idle node that leads 340 shards, on 4 cores of a shared machine, one run each: its shard threads fell from 0.30 to 0.14 cores, and from 1,145 to 135 context switches
 a second. Nearly all of the rest is the two ticks that each leader runs every 10 ms.
@@ -55,6 +68,6 @@ a second. Nearly all of the rest is the two ticks that each leader runs every 10
 1. Replace the timers of the stages (`LeaderLog`, `WorkerSession`, `NoticeDelivery`) with `executeAtIterationEnd`, once the new Raft core runs on the loops. With SOFAJRaft, that costs 1.6 cores.
 2. Move worker and lookup streams to the shard threads, and let each thread run its own barriers. A commit still passes `client-io` and `node`.
 3. Stop the ticks of an idle leader.
-4. Selectors round timers up to 1 ms. Native epoll was not measured.
+4. Selectors round timers up to 1 ms, so a short timer costs a second wake-up. Native epoll would avoid that, and was not measured.
 5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
 6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. Nothing raises the level yet.
