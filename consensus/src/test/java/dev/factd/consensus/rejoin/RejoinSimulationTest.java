@@ -83,6 +83,40 @@ class RejoinSimulationTest {
   }
 
   @Test
+  void replyCountsOnlyAfterItsSenderHasStoredTheIncarnation() {
+    RejoinSimulation simulation = new RejoinSimulation(0, 3, 0, Defect.NONE);
+    simulation.runUntilRecovered();
+    simulation.restartReplica(1, simulation.replicas.get(1).readDisk());
+    SimulatedReplica restarted = simulation.replicas.get(1);
+    restarted.peersWithoutIncarnation.add(2);
+
+    simulation.runTicks(_ -> true, RECOVERY_TICKS);
+    assertThat(restarted.rejoin.isRestored()).isFalse();
+
+    restarted.peersWithoutIncarnation.clear();
+    simulation.runTicks(_ -> true, 1);
+    assertThat(restarted.rejoin.isRestored()).isTrue();
+  }
+
+  @Test
+  void roundsAreRepeatedWhileProcessesAreFenced() {
+    RejoinSimulation simulation = new RejoinSimulation(0, 3, 0, Defect.NONE);
+    simulation.runUntilRecovered();
+    simulation.restartReplica(1, simulation.replicas.get(1).readDisk());
+    SimulatedReplica restarted = simulation.replicas.get(1);
+
+    restarted.rejoin.onTick();
+    for (int messageCount = 0; messageCount < 100; messageCount++) {
+      restarted.fenceCount++;
+      simulation.deliverMessages(_ -> true, 1);
+    }
+    assertThat(restarted.rejoin.isRestored()).isFalse();
+
+    simulation.runTicks(_ -> true, 1);
+    assertThat(restarted.rejoin.isRestored()).isTrue();
+  }
+
+  @Test
   void fiveVotersRejoinWhileOneIsUnreachable() {
     RejoinSimulation simulation = startWithLeaderZero(Defect.NONE);
     simulation.restartReplica(1, DiskImage.EMPTY);

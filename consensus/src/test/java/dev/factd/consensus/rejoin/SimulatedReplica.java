@@ -35,6 +35,8 @@ final class SimulatedReplica implements Rejoin.Host {
   }
 
   final Rejoin rejoin;
+  final Set<Integer> peersWithoutIncarnation = new HashSet<>();
+  long fenceCount;
   private final int nodeId;
   private final RejoinSimulation simulation;
   private final Defect defect;
@@ -243,6 +245,16 @@ final class SimulatedReplica implements Rejoin.Host {
       votedFor = NO_VOTE;
       role = Role.FOLLOWER;
     }
+  }
+
+  @Override
+  public boolean isIncarnationStoredBy(int peerId) {
+    return !peersWithoutIncarnation.contains(peerId);
+  }
+
+  @Override
+  public long getFenceCount() {
+    return fenceCount;
   }
 
   @Override
