@@ -37,6 +37,7 @@
             <include>election-scan/*.java</include>
             <include>fact-store/*.java</include>
             <include>raft/*.java</include>
+            <include>raft-core/*.java</include>
           </includes>
         </configuration>
       </plugin>
@@ -50,6 +51,7 @@
               <include>election-scan/*.java</include>
               <include>fact-store/*.java</include>
               <include>raft/*.java</include>
+              <include>raft-core/*.java</include>
               <include>sdk-throughput/*.java</include>
             </includes>
           </java>

@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Consensus library](consensus-library.md)
 - [The cost of a small Raft entry](raft-entry-cost.md)
 - [Raft log store](raft-log-store.md)
+- [A Raft core without threads or I/O](raft-core.md)
 - [Rejoin with an old or empty disk](rejoin.md)
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)

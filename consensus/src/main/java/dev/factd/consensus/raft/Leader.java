@@ -108,6 +108,10 @@ final class Leader {
     if (!membership.previousVoters().isEmpty()) {
       majorityIndex = Math.min(majorityIndex, findMajorityIndex(membership.previousVoters()));
     }
+    // Callers bound the uncommitted bytes, so this bounds the memory of a leader with a slow disk.
+    if (log.hasUnsyncedBytesAbove(state.config.cacheBytes())) {
+      majorityIndex = Math.min(majorityIndex, log.getDurableIndex());
+    }
     // An entry of an earlier term can be replaced although a majority has it.
     if (majorityIndex >= termStartIndex) {
       boolean wasChanging = log.getCommitIndex() < log.configurations.getLastIndex();

@@ -170,6 +170,11 @@ final class RaftLog {
     }
   }
 
+  /** Returns whether the memory holds more than {@code maxBytes}, none of which is durable. */
+  boolean hasUnsyncedBytesAbove(long maxBytes) {
+    return cache.getFirstIndex() > durableIndex && cache.getByteCount() > maxBytes;
+  }
+
   /** Drops durable entries through {@code unneededIndex}, and those beyond {@code maxBytes}. */
   void evictEntries(long unneededIndex, long maxBytes) {
     while (cache.getFirstIndex() <= durableIndex

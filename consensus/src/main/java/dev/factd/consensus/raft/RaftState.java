@@ -119,7 +119,10 @@ final class RaftState {
 
   /** Like {@link #sendMessage}, and also waits for the entries through {@code logIndex}. */
   void sendWhenDurable(int nodeId, RaftMessage message, long logIndex) {
-    // A hung disk must not collect one reply for each probe.
+    // A hung disk must not collect one reply for each heartbeat or probe.
+    if (!isTermDurable() && isDiskHung()) {
+      return;
+    }
     QueuedMessage last = queuedMessages.peekLast();
     if (logIndex > 0 && last != null && last.logIndex == logIndex) {
       queuedMessages.removeLast();

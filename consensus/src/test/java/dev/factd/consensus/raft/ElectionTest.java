@@ -38,6 +38,7 @@ class ElectionTest {
     group.runFor(10_000);
 
     assertThat(group.listLeaderIds()).isEmpty();
+    assertThat(group.replicas).allMatch(replica -> replica.core.getTerm() == 1);
   }
 
   @Test

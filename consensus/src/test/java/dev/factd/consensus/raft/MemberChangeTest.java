@@ -96,13 +96,14 @@ class MemberChangeTest {
   }
 
   @Test
-  void leaderThatFinishesItsOwnRemovalTransfersItsLeadership() {
+  void leaderThatFinishesItsOwnRemovalStepsDown() {
     electOutgoingVoter();
 
-    group.healNetwork();
+    group.dropFilter = envelope -> envelope.message() instanceof RaftMessage.TimeoutNow;
     group.runFor(300);
 
-    assertThat(group.listLeaderIds()).containsExactly(0);
+    assertThat(group.listLeaderIds()).isEmpty();
+    assertThat(group.sentMessages).anyMatch(group.dropFilter);
     assertThat(group.getCore(1).getQuorum(0).isReachedBy(id -> id == 1)).isFalse();
   }
 

@@ -28,6 +28,20 @@ class ReplicationTest {
   }
 
   @Test
+  void commitsWaitForALeaderWhoseUnsyncedEntriesFillTheCache() {
+    group.getReplica(0).isDiskPaused = true;
+    for (int index = 0; index < 3; index++) {
+      group.proposeEntries(0, 1, TestGroup.WINDOW_BYTES - Entry.OVERHEAD_BYTES);
+    }
+    assertThat(group.getCore(0).getCommitIndex()).isEqualTo(3);
+
+    group.getReplica(0).isDiskPaused = false;
+    group.runUntilIdle();
+
+    group.assertConverged();
+  }
+
+  @Test
   void idleLeaderRepairsAFollowerThatHasLostItsDisk() {
     group.proposeEntries(0, 50, 100);
     group.getReplica(1).disk = new TestDisk();
