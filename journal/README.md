@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Verification runs of release 0.3.0](verification-0.3.0.md)
 - [Verification of release 0.4.0](verification-0.4.0.md)
 - [Verification of release 0.5.0](verification-0.5.0.md)
+- [Verification of the fixes in format 4](verification-format-4.md)
 
 ## Measuring
 

@@ -1,7 +1,9 @@
 package dev.factd.systemtests.membership;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
@@ -16,6 +18,7 @@ import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.launcher.PortReservation;
 import dev.factd.systemtests.cli.CommandResult;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which nodes and clients belong to a cluster. */
 @Timeout(600)
@@ -77,13 +81,45 @@ class ClusterIdentityTest {
 
   @Test
   void copyFromBeforeARaiseOfTheReplicaCountStopsWhenAMemberReachesIt() throws Exception {
-    try (LocalCluster cluster =
-            LocalCluster.builder(directory)
-                .setNodeCount(1)
-                .addServerArguments("--shards=1")
-                .startAndWait(TIMEOUT);
-        FactdClient client = connectPinned(cluster.getNode(0))) {
+    try (LocalCluster cluster = startSingleNode()) {
       LocalNode founder = cluster.getNode(0);
+      isolateCopyFromBeforeTheRaise(cluster);
+      cluster.waitUntilReady(List.of(founder), TIMEOUT);
+      cluster.healPartitions();
+
+      assertThat(founder.getProcess().waitForExit(TIMEOUT)).isTrue();
+      assertThat(founder.getProcess().getExitCode()).isNotZero();
+      assertThat(founder.getLogFile()).content().contains("is an old copy");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without contact to a member, the copy has the same input as a single node",
+      withExceptions = OpenBugException.class)
+  void isolatedCopyFromBeforeARaiseOfTheReplicaCountAnswersNoRead() throws Exception {
+    try (LocalCluster cluster = startSingleNode()) {
+      isolateCopyFromBeforeTheRaise(cluster);
+
+      try (FactdClient newClient = connectPinned(cluster.getNode(0))) {
+        Throwable error = catchThrowable(() -> newClient.get("rate"));
+        assertBugIsFixed(() -> assertThat(error).as("the refusal of the read").isNotNull());
+        assertThat(error).isInstanceOf(RetryableException.class);
+      }
+    }
+  }
+
+  private LocalCluster startSingleNode() throws Exception {
+    return LocalCluster.builder(directory)
+        .setNodeCount(1)
+        .addServerArguments("--shards=1")
+        .startAndWait(TIMEOUT);
+  }
+
+  /** Grows to three replicas, and restarts node 0 in a partition, on its first directory. */
+  private static void isolateCopyFromBeforeTheRaise(LocalCluster cluster) throws Exception {
+    LocalNode founder = cluster.getNode(0);
+    try (FactdClient client = connectPinned(founder)) {
       String endpoints = "--endpoints=" + founder.getEndpoint();
       founder.saveDataDirectory();
       client.addNode(cluster.startNewNode().getNodeInfo());
@@ -97,12 +133,6 @@ class ClusterIdentityTest {
       cluster.partition(List.of(0));
       founder.restoreDataDirectory();
       founder.restart();
-      cluster.waitUntilReady(List.of(founder), TIMEOUT);
-      cluster.healPartitions();
-
-      assertThat(founder.getProcess().waitForExit(TIMEOUT)).isTrue();
-      assertThat(founder.getProcess().getExitCode()).isNotZero();
-      assertThat(founder.getLogFile()).content().contains("is an old copy");
     }
   }
 
