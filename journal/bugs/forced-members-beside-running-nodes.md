@@ -32,3 +32,6 @@ each side has dropped the other.
 
 **Tests.** `ForcedMembersTest`, `ForcedMembersCheckTest`, `MemberProbeTest`, `UnlistedNodeTest`,
 `RejoinTest.ignoredNodesDoNotAdoptTheTermOfARecovery`, `ClusterSummaryTest.twoRootLeadersAreAProblem`.
+
+**A hole in the first fix.** A node with its logs, two damaged layout files and `--address` knew no member, so it probed nobody, and dropped a healthy majority.
+It now refuses the flag until it has a layout file or `--nodes`. `ForcedMembersCheckTest.nodeWithReplicasAndNoLayoutNeedsTheMembersInItsOptions` covers that.

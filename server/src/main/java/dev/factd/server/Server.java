@@ -10,6 +10,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
 import dev.factd.raft.storage.DurableFiles;
+import dev.factd.raft.storage.GroupStorage;
 import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.backup.PendingRestore;
 import dev.factd.server.config.ServerOptions;
@@ -144,9 +145,10 @@ final class Server {
       ForcedMembersCheck.checkSurvivors(
           options.nodeId,
           config.survivorIds(),
-          Layouts.isCommitted(savedLayout)
-              ? savedLayout
-              : ClusterLayout.newBuilder().addAllNodes(config.initialNodes()).build());
+          ForcedMembersCheck.selectLayout(
+              savedLayout,
+              config.initialNodes(),
+              !GroupStorage.listGroupIds(options.dataDirectory).isEmpty()));
     }
   }
 

@@ -15,6 +15,25 @@ public final class ForcedMembersCheck {
   private ForcedMembersCheck() {}
 
   /**
+   * Returns the layout whose nodes are probed. A node with replicas and no known member would force
+   * its groups without any probe, so it is refused.
+   *
+   * @param configuredNodes the value of {@code --nodes}
+   */
+  public static ClusterLayout selectLayout(
+      ClusterLayout savedLayout, List<NodeInfo> configuredNodes, boolean hasReplicas)
+      throws RecoveryRefusedException {
+    if (Layouts.isCommitted(savedLayout)) {
+      return savedLayout;
+    }
+    if (hasReplicas && configuredNodes.isEmpty()) {
+      throw new RecoveryRefusedException(
+          "--force-members cannot check whether the cluster is still serving, because this node has no intact layout file. Copy the file layout from another member, or list all members in --nodes");
+    }
+    return ClusterLayout.newBuilder().addAllNodes(configuredNodes).build();
+  }
+
+  /**
    * Blocks while it probes the nodes of {@code layout}.
    *
    * @param survivorIds the value of the flag, which includes {@code ownId}

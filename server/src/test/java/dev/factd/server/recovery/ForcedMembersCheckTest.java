@@ -1,9 +1,11 @@
 package dev.factd.server.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.protocol.NodeInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +33,19 @@ final class ForcedMembersCheckTest {
   @Test
   void survivorsThatAreAMajorityMayStillServe() {
     assertThatCode(() -> checkSurvivors(0, 1, 3)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void nodeWithReplicasAndNoLayoutNeedsTheMembersInItsOptions() throws IOException {
+    ClusterLayout noLayout = ClusterLayout.getDefaultInstance();
+    List<NodeInfo> nodes = List.of(members.createStoppedNode(0), members.createStoppedNode(1));
+
+    assertThatThrownBy(() -> ForcedMembersCheck.selectLayout(noLayout, List.of(), true))
+        .isInstanceOf(RecoveryRefusedException.class)
+        .hasMessageContaining("no intact layout file");
+    assertThat(ForcedMembersCheck.selectLayout(noLayout, nodes, true).getNodesList())
+        .isEqualTo(nodes);
+    assertThat(ForcedMembersCheck.selectLayout(noLayout, List.of(), false)).isEqualTo(noLayout);
   }
 
   private void checkSurvivors(Integer... survivorIds) throws IOException {
