@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -45,13 +46,19 @@ final class EventLoopsTest {
     EventLoop loop = loops.getShardLoop(0);
     List<String> names = new ArrayList<>();
     CompletableFuture<Boolean> isDone = new CompletableFuture<>();
+    Consumer<String> recorder =
+        name -> {
+          names.add(name);
+          if (names.size() == 101) {
+            isDone.complete(true);
+          }
+        };
     loop.execute(
         () -> {
-          loop.execute(() -> names.add("queued"));
+          loop.execute(() -> recorder.accept("queued"));
           for (int count = 0; count < 100; count++) {
-            loop.executeUrgently(() -> names.add("urgent"));
+            loop.executeUrgently(() -> recorder.accept("urgent"));
           }
-          loop.execute(() -> isDone.complete(true));
         });
     assertThat(isDone.join()).isTrue();
     assertThat(names).hasSize(101).startsWith("urgent").endsWith("urgent");

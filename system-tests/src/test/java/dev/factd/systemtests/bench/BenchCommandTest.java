@@ -165,8 +165,10 @@ class BenchCommandTest {
         runSuccessfully(findAllEventsWorkload(), "--peak", "--peak-phase=3", "--load-generators=1");
 
     assertThat(report.get("peak"))
-        .hasSize(5)
+        .filteredOn(JsonNode::isNumber)
+        .hasSize(7)
         .allSatisfy(rate -> assertThat(rate.asDouble()).isPositive());
+    assertThat(report.at("/peak/commit_phase/commit_count").asLong()).isPositive();
   }
 
   @ParameterizedTest
