@@ -94,3 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scale: the bottleneck at each size](scale.md)
 - [Scale: the runs up to release 0.3.0](scale-runs.md)
 - [Speed work after 0.4.0 that was not released](unreleased-speed-work.md)
+
+## The redesign after 0.5.0
+
+- [Finding stale facts after an election](election-scan.md)
