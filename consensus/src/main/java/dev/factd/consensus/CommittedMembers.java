@@ -39,6 +39,19 @@ public record CommittedMembers(
     return position.equals(LogPosition.EMPTY) && members.voters().contains(nodeId);
   }
 
+  /** Returns the same members for a group that is known to have a log, so none may found it. */
+  public CommittedMembers requireLog() {
+    return new CommittedMembers(
+        members,
+        LogPosition.max(position, new LogPosition(1, 1)),
+        targetVoters,
+        abandonedVoters,
+        replicaCount,
+        awaitsLearners,
+        removedNodes,
+        awaitsAdmission);
+  }
+
   public static CommittedMembers createFounding(Members members) {
     return new CommittedMembers(members, LogPosition.EMPTY);
   }

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The life cycle of a {@link Replica}. Passes the calls of any thread to the group thread. */
-final class RaftGroup implements ConsensusGroup {
+final class RaftGroup implements ConsensusGroup, LocalReplicas.Group {
   private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
   private final NodeContext context;
@@ -111,8 +111,17 @@ final class RaftGroup implements ConsensusGroup {
     return definition.stateMachine().captureSnapshot();
   }
 
-  /** Stops the replica without blocking. Only the first call has an effect. */
-  synchronized CompletableFuture<Void> stop(boolean shouldDeleteData) {
+  @Override
+  public ConsensusGroup getConsensusGroup() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    return stop(false);
+  }
+
+  private synchronized CompletableFuture<Void> stop(boolean shouldDeleteData) {
     if (termination == null) {
       CompletableFuture<?> predecessor = predecessorTermination;
       termination =
@@ -140,7 +149,8 @@ final class RaftGroup implements ConsensusGroup {
     }
   }
 
-  boolean isStopped() {
+  @Override
+  public boolean isStopped() {
     return thread.isStopped();
   }
 
@@ -157,7 +167,8 @@ final class RaftGroup implements ConsensusGroup {
     return true;
   }
 
-  long getSyncWaitNanos() {
+  @Override
+  public long getSyncWaitNanos() {
     Replica openReplica = replica;
     return openReplica == null ? 0 : openReplica.getSyncWaitNanos();
   }

@@ -93,7 +93,7 @@ public record RaftSettings(
   }
 
   /** The log shrinks by whole segments, so a segment is smaller than a snapshot interval. */
-  long getSegmentBytes() {
+  public long getSegmentBytes() {
     return Math.min(32 << 20, minimumSnapshotLogBytes / 2);
   }
 }

@@ -77,17 +77,7 @@ final class RejoinDriver implements Rejoin.Host {
   /** A damaged copy proves that the group has a log, so no replica may found it again, empty. */
   private CommittedMembers getKnownMembers() {
     CommittedMembers known = definition.knownMembers();
-    return hasDamagedCopy
-        ? new CommittedMembers(
-            known.members(),
-            LogPosition.max(known.position(), new LogPosition(1, 1)),
-            known.targetVoters(),
-            known.abandonedVoters(),
-            known.replicaCount(),
-            known.awaitsLearners(),
-            known.removedNodes(),
-            known.awaitsAdmission())
-        : known;
+    return hasDamagedCopy ? known.requireLog() : known;
   }
 
   /** Any thread may call it. */

@@ -80,7 +80,7 @@ final class Replica {
             context.dataDirectory(),
             definition.groupId(),
             settings.getSegmentBytes(),
-            isReplaceable(context, definition));
+            definition.isReplaceable(context.nodeId(), settings.override()));
     logStorage = new SegmentLogStorage(storage.log());
     termStorage = new TermStorage(storage.terms());
     channel =
@@ -118,23 +118,11 @@ final class Replica {
                 context.dataDirectory(), definition.groupId(), storage.snapshots()));
   }
 
-  /** Returns whether a damaged replica can be rebuilt from another voter, or may start empty. */
-  private static boolean isReplaceable(NodeContext context, GroupDefinition definition) {
-    // A new group ignores earlier damaged copies too, but no operator has given up its files.
-    return (definition.ignoresDamagedCopies() && !definition.isNewGroup())
-        || (!context.settings().override().isActive() && hasOtherVoter(context, definition));
-  }
-
-  private static boolean hasOtherVoter(NodeContext context, GroupDefinition definition) {
-    return definition.knownMembers().members().voters().stream()
-        .anyMatch(id -> id != context.nodeId());
-  }
-
   /** Returns whether this is the only replica of its group, and has not evidently lost its data. */
   private boolean mayLeadWithoutRejoin() {
     CommittedMembers known = definition.knownMembers();
     return known.replicaCount() == 1
-        && !hasOtherVoter(context, definition)
+        && !definition.hasOtherVoter(context.nodeId())
         && !context.settings().override().isActive()
         && (storage.log().getLastLogIndex() > 0
             || (known.position().equals(LogPosition.EMPTY)

@@ -46,7 +46,7 @@ class LargeFrameLossTest {
               frame.deliver();
             }
           };
-      RaftConsensus faultyNode = cluster.getNode(0).node().consensus;
+      LocalReplicas<?> faultyNode = cluster.getNode(0).node().consensus;
       // An unrelated election may end a term of node 0 before it has detected the loss.
       while (!faultyNode.hasLostEntries()) {
         cluster.moveLeadership(0);

@@ -29,7 +29,9 @@ record ReceivedFrame(int senderId, TestNode receiver, Frame frame) {
 
   /** Delivers {@code message} with the sender and the call id of this frame. */
   void deliverAs(Message message) {
-    receiver.consensus.dispatchMessage(
-        senderId, new Frame(frame.groupId(), frame.callId(), frame.isResponse(), message).encode());
+    ((RaftConsensus) receiver.consensus)
+        .dispatchMessage(
+            senderId,
+            new Frame(frame.groupId(), frame.callId(), frame.isResponse(), message).encode());
   }
 }

@@ -120,7 +120,7 @@ class SlowPeerTest {
           cluster.settings.withDiskFull(
               () -> {
                 if (Thread.currentThread().getName().contains("LogManager") && !response.isDone()) {
-                  cluster.getNode(0).node().consensus.dispatchMessage(1, payload);
+                  ((RaftConsensus) cluster.getNode(0).node().consensus).dispatchMessage(1, payload);
                   response.completeOnTimeout(preVote, 30, TimeUnit.SECONDS).join();
                 }
                 return false;
@@ -160,7 +160,8 @@ class SlowPeerTest {
               preVoteCount.incrementAndGet();
               Message grant = RequestVoteResponse.newBuilder().setTerm(1).setGranted(true).build();
               Frame response = new Frame(cluster.groupId, frame.frame().callId(), true, grant);
-              cluster.getNode(1).node().consensus.dispatchMessage(0, response.encode());
+              ((RaftConsensus) cluster.getNode(1).node().consensus)
+                  .dispatchMessage(0, response.encode());
             }
           };
       cluster.startNodes(0);

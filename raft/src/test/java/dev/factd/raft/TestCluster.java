@@ -68,6 +68,7 @@ final class TestCluster implements AutoCloseable {
   /** Gets every frame that a node receives, on an I/O thread, and decides when to deliver it. */
   volatile Consumer<ReceivedFrame> frameInterceptor = ReceivedFrame::deliver;
 
+  boolean isCoreEnabled = TestNode.IS_CORE_DEFAULT;
   Members knownMembers;
   LogPosition knownPosition = LogPosition.EMPTY;
   int preferredLeader;
@@ -128,7 +129,13 @@ final class TestCluster implements AutoCloseable {
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       TestNode node =
-          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
+          new TestNode(
+              nodeId,
+              addresses,
+              getDataDirectory(nodeId),
+              settings,
+              fatalErrors::add,
+              isCoreEnabled);
       node.transport.setHandler(
           GroupChannel.TRANSPORT_CHANNEL,
           (senderId, payload) ->

@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.raft.host.RaftHost;
 import dev.factd.transport.PeerTransport;
 import dev.factd.transport.TransportConfig;
 import io.netty.channel.EventLoopGroup;
@@ -11,16 +12,22 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A {@link RaftConsensus} with its own transport on a loopback port. */
+/** The replicas of a node, with their own transport on a loopback port. */
 final class TestNode {
-  final ExecutorService executor = Executors.newSingleThreadExecutor();
+  /** The variable of the server option, so that one setting selects the core for all tests. */
+  static final boolean IS_CORE_DEFAULT =
+      Boolean.parseBoolean(System.getenv("FACTD_ENABLE_RAFT_CORE"));
+
+  final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   final PeerTransport transport;
-  final RaftConsensus consensus;
+  final LocalReplicas<?> consensus;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Set<Integer> allNodeIds;
@@ -32,6 +39,18 @@ final class TestNode {
       RaftSettings settings,
       Consumer<Throwable> errorHandler)
       throws IOException {
+    this(nodeId, addresses, dataDirectory, settings, errorHandler, IS_CORE_DEFAULT);
+  }
+
+  TestNode(
+      int nodeId,
+      Map<Integer, String> addresses,
+      Path dataDirectory,
+      RaftSettings settings,
+      Consumer<Throwable> errorHandler,
+      boolean isCoreEnabled)
+      throws IOException {
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     allNodeIds = addresses.keySet();
     String address = addresses.get(nodeId);
     int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
@@ -39,7 +58,15 @@ final class TestNode {
     transport =
         new PeerTransport(
             new TransportConfig(nodeId, "test", bindAddress, address, null), loops.next());
-    consensus = new RaftConsensus(nodeId, dataDirectory, transport, settings, errorHandler);
+    consensus =
+        isCoreEnabled
+            ? new RaftHost(
+                dataDirectory,
+                transport,
+                settings,
+                target -> new ExecutorLoop((ScheduledExecutorService) target, errorHandler),
+                errorHandler)
+            : new RaftConsensus(nodeId, dataDirectory, transport, settings, errorHandler);
     transport.start();
     transport.setPeerAddresses(addresses);
   }

@@ -7,8 +7,10 @@ import dev.factd.core.node.Node;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.raft.LocalReplicas;
 import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftSettings;
+import dev.factd.raft.host.RaftHost;
 import dev.factd.raft.storage.DurableFiles;
 import dev.factd.raft.storage.GroupStorage;
 import dev.factd.raft.storage.SnapshotFile;
@@ -31,6 +33,7 @@ import dev.factd.server.runtime.IncarnationFile;
 import dev.factd.server.runtime.LayoutFile;
 import dev.factd.server.runtime.NonBlockingLogStream;
 import dev.factd.server.runtime.RecoveryMarker;
+import dev.factd.server.runtime.ReplicaLoopAdapter;
 import dev.factd.server.runtime.ServerEnvironment;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -109,13 +112,7 @@ final class Server {
       LayoutFile layoutFile = new LayoutFile(directory.getPath());
       checkForcedMembers(layoutFile.getLoadedLayout());
       PeerTransport transport = createTransport(loops);
-      RaftConsensus consensus =
-          new RaftConsensus(
-              options.nodeId,
-              directory.getPath(),
-              transport,
-              createRaftSettings(directory.getPath(), transport),
-              FatalErrors::haltProcess);
+      LocalReplicas<?> consensus = createConsensus(directory.getPath(), transport);
       Node node = startNode(directory, layoutFile, loops, transport, consensus);
       PendingRestore.answerProposals(transport, node::getRestoreRevision);
       startClientInterfaces(node, directory, transport);
@@ -169,7 +166,7 @@ final class Server {
       LayoutFile layoutFile,
       EventLoops loops,
       PeerTransport transport,
-      RaftConsensus consensus)
+      LocalReplicas<?> consensus)
       throws IOException {
     NodeConfig config = options.createNodeConfig();
     ServerEnvironment environment =
@@ -269,6 +266,15 @@ final class Server {
         options.nodeId);
     NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
     Runtime.getRuntime().halt(DROPPED_EXIT_STATUS);
+  }
+
+  private LocalReplicas<?> createConsensus(Path dataDirectory, PeerTransport transport) {
+    RaftSettings settings = createRaftSettings(dataDirectory, transport);
+    return options.isRaftCoreEnabled
+        ? new RaftHost(
+            dataDirectory, transport, settings, ReplicaLoopAdapter::new, FatalErrors::haltProcess)
+        : new RaftConsensus(
+            options.nodeId, dataDirectory, transport, settings, FatalErrors::haltProcess);
   }
 
   private RaftSettings createRaftSettings(Path dataDirectory, PeerTransport transport) {

@@ -134,6 +134,9 @@ public final class Rejoin {
 
   private @Nullable LogPosition firstLeaderPosition;
 
+  /** From the last complete round. Other voters may restart after the lower bound is set. */
+  private @Nullable Wait lastAdmissionWait;
+
   /**
    * Creates the state of a replica that has just loaded its disk.
    *
@@ -313,6 +316,9 @@ public final class Rejoin {
   /** Describes what a replica that has not caught up waits for. */
   public String describeWait() {
     if (lowerBound != null) {
+      if (lastAdmissionWait != null && awaitsAdmission()) {
+        return lastAdmissionWait.description();
+      }
       LogPosition target = getCatchUpTarget();
       if (target != null) {
         return "catching up to log index " + target.index();
@@ -456,6 +462,7 @@ public final class Rejoin {
       host.adoptTerm(1);
       isEmpty = false;
     }
+    lastAdmissionWait = findAdmissionWait();
     Wait wait = lowerBound == null ? findWait() : null;
     Set<Integer> requiredFences = new TreeSet<>(nodesToFence);
     if (wait != null) {

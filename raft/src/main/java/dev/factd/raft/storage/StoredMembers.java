@@ -20,18 +20,18 @@ public final class StoredMembers {
   private StoredMembers() {}
 
   public static LogRecord encodeConfiguration(long index, long term, Membership membership) {
-    return encodeControlEntry(
-        index,
-        term,
-        LogRecord.CONFIGURATION,
+    ControlEntry entry =
         ControlEntry.newBuilder()
+            .setType(LogRecord.CONFIGURATION)
+            .setTerm(term)
+            .setIndex(index)
+            .setData(ByteString.EMPTY)
             .addAllVoters(formatNodes(membership.members().voters()))
             .addAllLearners(formatNodes(membership.members().learners()))
-            .addAllPreviousVoters(formatNodes(membership.previousVoters())));
-  }
-
-  public static LogRecord encodeNoOp(long index, long term) {
-    return encodeControlEntry(index, term, LogRecord.NO_OP, ControlEntry.newBuilder());
+            .addAllPreviousVoters(formatNodes(membership.previousVoters()))
+            .build();
+    byte[] body = BODY_PREFIX.concat(entry.toByteString()).toByteArray();
+    return new LogRecord(index, term, LogRecord.CONFIGURATION, ByteBuffer.wrap(body));
   }
 
   public static Membership decodeConfiguration(LogRecord record) throws IOException {
@@ -54,16 +54,6 @@ public final class StoredMembers {
   public static Membership decodeMembership(SnapshotMeta meta) {
     return parseMembership(
         meta.getVotersList(), meta.getLearnersList(), meta.getPreviousVotersList());
-  }
-
-  private static LogRecord encodeControlEntry(
-      long index, long term, byte type, ControlEntry.Builder entry) {
-    entry.setType(type).setTerm(term).setIndex(index).setData(ByteString.EMPTY);
-    return new LogRecord(
-        index,
-        term,
-        type,
-        ByteBuffer.wrap(BODY_PREFIX.concat(entry.build().toByteString()).toByteArray()));
   }
 
   private static Membership parseMembership(

@@ -19,7 +19,7 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
-import dev.factd.raft.RaftConsensus;
+import dev.factd.raft.LocalReplicas;
 import dev.factd.raft.storage.DiskOperations;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
@@ -51,7 +51,7 @@ public final class ServerEnvironment implements Environment {
 
   private final EventLoops loops;
   private final PeerTransport transport;
-  private final RaftConsensus consensus;
+  private final LocalReplicas<?> consensus;
   private final LayoutFile layoutFile;
   private final PeerFilter peerFilter;
   private final Runnable removalHandler;
@@ -69,7 +69,7 @@ public final class ServerEnvironment implements Environment {
   public ServerEnvironment(
       EventLoops loops,
       PeerTransport transport,
-      RaftConsensus consensus,
+      LocalReplicas<?> consensus,
       LayoutFile layoutFile,
       Set<Integer> survivorIds,
       Path scratchDirectory,

@@ -1,0 +1,79 @@
+package dev.factd.raft.host;
+
+import dev.factd.consensus.raft.RaftMessage;
+import dev.factd.consensus.rejoin.PositionQuery;
+import dev.factd.consensus.rejoin.PositionReply;
+import dev.factd.consensus.replica.ReplicaNetwork;
+import dev.factd.transport.Lane;
+import dev.factd.transport.PeerTransport;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+
+/** Sends the messages of one replica through the node's transport. Thread-safe. */
+final class GroupNetwork implements ReplicaNetwork {
+  private final int groupId;
+  private final PeerTransport transport;
+  private final IntPredicate isNodeIgnored;
+
+  GroupNetwork(int groupId, HostContext context) {
+    this.groupId = groupId;
+    transport = context.transport;
+    isNodeIgnored = context.isNodeIgnored;
+  }
+
+  /** The messages of a commit arrive on the group's loop. No other message waits behind entries. */
+  @Override
+  public void sendMessage(int nodeId, RaftMessage message) {
+    if (!(message instanceof RaftMessage.AppendRequest
+        || message instanceof RaftMessage.AppendReply
+        || message instanceof RaftMessage.CommitNotice)) {
+      sendControlMessage(nodeId, message);
+    } else if (!isNodeIgnored.test(nodeId)) {
+      transport.sendToGroup(
+          nodeId, groupId, HostContext.CHANNEL, WireCodec.encodeMessage(groupId, message));
+    }
+  }
+
+  @Override
+  public void sendQuery(int nodeId, PositionQuery query) {
+    sendControlMessage(nodeId, query);
+  }
+
+  @Override
+  public void sendReply(int nodeId, PositionReply reply) {
+    sendControlMessage(nodeId, reply);
+  }
+
+  @Override
+  public long getRoundTripNanos(Set<Integer> nodeIds) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        nodeIds.stream()
+            .filter(id -> id != transport.getNodeId())
+            .mapToInt(transport::getRoundTripMillis)
+            .max()
+            .orElse(0));
+  }
+
+  @Override
+  public boolean isIncarnationStoredBy(int nodeId) {
+    return transport.getIncarnations().isStoredBy(nodeId);
+  }
+
+  @Override
+  public long getFenceCount() {
+    return transport.getIncarnations().getFenceCount();
+  }
+
+  @Override
+  public void finalizeIncarnation() {
+    transport.getIncarnations().finalizeGeneration();
+  }
+
+  private void sendControlMessage(int nodeId, Object message) {
+    if (!isNodeIgnored.test(nodeId)) {
+      transport.send(
+          nodeId, Lane.CONTROL, HostContext.CHANNEL, WireCodec.encodeMessage(groupId, message));
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.factd.raft.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.raft.Entry;
+import dev.factd.consensus.raft.RaftMessage;
+import dev.factd.consensus.raft.SnapshotInfo;
+import dev.factd.consensus.rejoin.Membership;
+import dev.factd.consensus.rejoin.PositionQuery;
+import dev.factd.consensus.rejoin.PositionReply;
+import dev.factd.consensus.rejoin.ReplicaState;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class WireCodecTest {
+  private static final LogPosition POSITION = new LogPosition(1L << 50, 7);
+  private static final Membership MEMBERSHIP =
+      new Membership(new Members(List.of(0, 1), List.of(4)), List.of(2));
+
+  @Test
+  void messagesAreDecodedUnlessDamaged() throws ProtocolException {
+    ReplicaState state = new ReplicaState(3, true, POSITION, MEMBERSHIP, Set.of(5));
+    for (Object message :
+        List.of(
+            new RaftMessage.AppendRequest(
+                1, 2, POSITION, List.of(new Entry(1, 8, null, MEMBERSHIP)), 3),
+            new RaftMessage.AppendReply(1, 2, true, POSITION),
+            new RaftMessage.CommitNotice(1, POSITION),
+            new RaftMessage.Heartbeat(1, POSITION, 2, true),
+            new RaftMessage.HeartbeatReply(1, POSITION),
+            new RaftMessage.VoteRequest(1, true, POSITION),
+            new RaftMessage.VoteReply(1, true, false),
+            new RaftMessage.TimeoutNow(1),
+            new RaftMessage.SnapshotOffer(1, 2, new SnapshotInfo(POSITION, MEMBERSHIP, 3, -4)),
+            new PositionQuery(-1, Set.of(2)),
+            new PositionReply(-1, state, true, false, true, false, Set.of(6)),
+            new PositionReply(-1, state, false, false, true, true, Set.of()),
+            new ChunkMessage.Request(1, 2, 3, 4),
+            new ChunkMessage.Response(1, ByteBuffer.wrap(new byte[] {1, 2})))) {
+      byte[] bytes = WireCodec.encodeMessage(9, message);
+      assertThat(WireCodec.decodeMessage(bytes)).isEqualTo(new WireCodec.GroupMessage(9, message));
+      bytes[bytes.length - 1] ^= 1;
+      assertThatThrownBy(() -> WireCodec.decodeMessage(bytes)).hasMessageContaining("checksum");
+    }
+  }
+}
