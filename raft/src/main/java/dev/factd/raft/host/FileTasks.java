@@ -55,6 +55,7 @@ final class FileTasks {
     cancellation.complete(null);
   }
 
+  @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is the whole operation.
   void waitForRunningTasks() {
     lock.writeLock().lock();
     lock.writeLock().unlock();
