@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a small Raft entry](raft-entry-cost.md)
 - [Raft log store](raft-log-store.md)
 - [A Raft core without threads or I/O](raft-core.md)
+- [The production host of the Raft core](raft-host.md)
 - [Rejoin with an old or empty disk](rejoin.md)
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)
