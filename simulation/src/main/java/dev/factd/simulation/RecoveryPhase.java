@@ -187,8 +187,12 @@ final class RecoveryPhase {
       importDefinitions();
     }
     convergence.waitForCalls();
-    // A commit before the new subscription has no notice.
+    // An earlier commit has no notice.
+    long subscribedNanos = scheduler.getTimeNanos();
     convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutCommit);
+    load.sendWritesFor(100 * MILLISECOND);
+    convergence.waitForState(
+        checker.getExpectedState(), () -> checker.listKeysWithoutNotice(subscribedNanos));
   }
 
   private boolean becomesReady() {

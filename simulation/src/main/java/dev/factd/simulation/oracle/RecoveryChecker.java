@@ -189,6 +189,26 @@ public final class RecoveryChecker {
         .toList();
   }
 
+  /**
+   * Returns the facts whose last notice does not match their status, although they have had a
+   * commit since the subscription at {@code subscribedNanos}.
+   */
+  public List<String> listKeysWithoutNotice(long subscribedNanos) {
+    FinalState expected = getExpectedState();
+    Set<String> leasedKeys =
+        history.grants.values().stream()
+            .filter(grant -> grant.timeNanos > subscribedNanos)
+            .map(grant -> grant.key)
+            .filter(key -> expected.getExpectedStatus(key) == FactStatus.FACT_STATUS_VALID)
+            .collect(Collectors.toSet());
+    return expected.getKeysWithoutFinalNotice().stream()
+        .filter(
+            key ->
+                leasedKeys.contains(key)
+                    || history.getNotices(key).higherKey(getVersionAtCrash(key)) != null)
+        .toList();
+  }
+
   /** Checks every lookup, lease, notice and write since the recovery. */
   public void checkHistory() {
     List<Period> periods = listPeriods();
