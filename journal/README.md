@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Consensus library](consensus-library.md)
 - [The cost of a small Raft entry](raft-entry-cost.md)
 - [Raft log store](raft-log-store.md)
+- [Raft gate](raft-gate.md): the replica layer that production and the simulation share, and the tests that the new core must pass.
 - [A Raft core without threads or I/O](raft-core.md)
 - [The production host of the Raft core](raft-host.md)
 - [Rejoin with an old or empty disk](rejoin.md)

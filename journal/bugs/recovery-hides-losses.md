@@ -26,6 +26,9 @@ subscription may be lost too. The renumbering of unconfirmed notices became unre
 subscription has no id.
 
 **Cost.** Every subscriber scans again, also after a recovery that has lost nothing. The simulation's oracle sees no notices between a
-recovery and its resynchronization, so it now requires a commit of each fact instead, and the refusal.
+recovery and its resynchronization, so it requires the refusal, a commit of each fact, and the notices of later writes.
+
+**Open.** In one seed with three recoveries in a row, one shard ended a consumer's stream with `NOT_FOUND` while the others required a
+resynchronization. The consumer stops in both cases. The cause is unknown.
 
 **Tests.** `VersionShiftTest`, `RecoveryEpochTest`, `RecoveryTest`, and every seed that ends with a recovery.

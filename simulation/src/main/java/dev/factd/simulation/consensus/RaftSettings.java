@@ -31,7 +31,7 @@ public record RaftSettings(
    */
   static final boolean USES_RAFT_CORE = "core".equals(System.getenv("FACTD_SIMULATED_RAFT"));
 
-  private static final int TYPICAL_ENTRY_BYTES = 256;
+  private static final int TYPICAL_ENTRY_BYTES = 100;
 
   public RaftSettings(
       long electionTimeoutNanos,
