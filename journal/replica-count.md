@@ -20,6 +20,5 @@ The raise adds a hazard. A copy of the first node's directory says that this nod
 name the other nodes, so it cannot ask them. They do contact it, though. So such a node waits 2 s before it opens its root replica, gets the
 newer layout in that time, and rejoins normally. This costs every restart of a single node 2 s.
 
-If it is cut off at its start, it serves its old data, as it would if the cluster had never grown. No protocol can tell these cases apart.
-It stops when a heartbeat shows a completed raise that it has no record of. A raise that first changed the node's id would not help,
-because the copy has the old id too.
+A copy that names other nodes also waits for them. [The bug entry](bugs/old-copy-of-sole-voter.md) has that rule, and the case that no protocol can detect.
+Such a node stops when a heartbeat shows a completed raise that it has no record of.

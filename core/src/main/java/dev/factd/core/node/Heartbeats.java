@@ -74,11 +74,12 @@ final class Heartbeats {
       member.layoutExchange.recordHeartbeat(originId, heartbeat);
     }
     if (!member.root.isOpen()) {
+      member.layoutExchange.soleVoterCheck.recordHeartbeat(heartbeat);
       member.openRootIfPermitted();
       return;
     }
     if (member.getConfig().survivorIds().isEmpty()) {
-      LayoutExchange.checkHasNotMissedRaise(
+      SoleVoterCheck.checkHasNotMissedRaise(
           member.getConfig().nodeId(), member.getLayout(), heartbeat);
     }
     if (!heartbeat.getHasCommittedLayout() && !member.hasJoined()) {

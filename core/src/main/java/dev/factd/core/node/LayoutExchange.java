@@ -1,13 +1,12 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.Environment;
-import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -18,26 +17,20 @@ import java.util.concurrent.TimeUnit;
  * <p>A node with a new data directory does not know which nodes a recovery has dropped. It would
  * complete their quorum if they started again. So it opens no replica until a node that has passed
  * a barrier since its own start sends it a layout, or until it founds a cluster.
- *
- * <p>The only root voter of a cluster with one replica needs no reply in order to lead. Its disk
- * may be a copy from before the replica count was raised, so it first gives the other nodes time to
- * send a newer layout.
  */
 final class LayoutExchange {
   /** The time in which running members contact a node. They reconnect at least every 500 ms. */
   static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   final ClusterFounding founding;
+  final SoleVoterCheck soleVoterCheck;
 
   private final NodeConfig config;
-  private final EventLoop loop;
-  private final long startNanos;
   private final Set<Integer> nodeIdsWithData = new TreeSet<>();
 
   LayoutExchange(NodeConfig config, Environment environment) {
     this.config = config;
-    loop = environment.getNodeLoop();
-    startNanos = loop.getNanoTime();
+    soleVoterCheck = new SoleVoterCheck(config, environment.getNodeLoop());
     founding = new ClusterFounding(config, environment);
   }
 
@@ -63,26 +56,7 @@ final class LayoutExchange {
     if (!Layouts.isCommitted(layout)) {
       return founding.mayOpenRoot();
     }
-    boolean mayLeadAlone =
-        ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()) == 1
-            && layout.getVotersList().contains(config.nodeId());
-    return !mayLeadAlone || loop.getNanoTime() - startNanos >= CONTACT_TIMEOUT_NANOS;
-  }
-
-  /**
-   * Stops the only root voter of {@code layout} if the cluster has completed a raise of the replica
-   * count that it has not begun. Its open root replica may have continued an old log.
-   */
-  static void checkHasNotMissedRaise(int nodeId, ClusterLayout layout, Heartbeat heartbeat) {
-    if (Layouts.isCommitted(layout)
-        && layout.getReplicaCount() == 1
-        && layout.getVotersList().equals(List.of(nodeId))
-        && heartbeat.getReachedReplicaCount() > 1
-        && heartbeat.getLayoutGeneration() > layout.getGeneration()) {
-      throw new IllegalStateException(
-          "this data directory is an old copy: it has 1 replica, but node %s reports %s. Wipe it, and start the node with --address"
-              .formatted(heartbeat.getNodeId(), heartbeat.getReachedReplicaCount()));
-    }
+    return soleVoterCheck.describeWait(layout) == null;
   }
 
   /** Returns whether a node with {@code layout} sends it to the sender of {@code heartbeat}. */
@@ -97,7 +71,8 @@ final class LayoutExchange {
   /** Describes why the root replica is not open. */
   String describeWait(ClusterLayout layout) {
     if (Layouts.isCommitted(layout)) {
-      return "the node has just started, and another member may still send a newer layout";
+      return Objects.requireNonNullElse(
+          soleVoterCheck.describeWait(layout), "the node is starting");
     }
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "

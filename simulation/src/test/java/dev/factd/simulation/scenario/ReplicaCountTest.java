@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.ChangeMembershipRequest;
+import dev.factd.protocol.GetRequest;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,80 @@ class ReplicaCountTest {
       assertThat(context.getStatus(0).getTopology().getRevision()).isGreaterThanOrEqualTo(revision);
       assertFactsAreRepaired(context);
     }
+  }
+
+  /** The copy is from the time of two nodes, or from the first 2 s after the third was added. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 20)
+  void isolatedCopyThatNamesOtherNodesAnswersNothing(int seed) {
+    try (TestCluster context = startSingleNode(seed)) {
+      addNodes(context, 1);
+      context.runFor(3_000);
+      Disk oldDisk = context.cluster.getConsensus().copyDisk(0);
+      addNodes(context, 2);
+      if (seed > 0) {
+        context.runFor(100L * seed);
+        oldDisk = context.cluster.getConsensus().copyDisk(0);
+      }
+      waitForVoterCount(context, 3);
+      long revision = context.putEvidence("rate", 2).getRevision();
+
+      context.network.dropMessages(TestCluster.matchNode(0));
+      context.restartWithDisk(0, oldDisk);
+      context.runFor(20_000);
+      assertReadIsRefused(context);
+      context.healNetwork();
+
+      context.waitUntilReady(0);
+      assertThat(context.getStatus(0).getTopology().getRevision()).isGreaterThanOrEqualTo(revision);
+      assertFactsAreRepaired(context);
+    }
+  }
+
+  @Test
+  void onlyVoterWaitsUntilAnAddedNodeStarts() {
+    try (TestCluster context = restartBesideAStoppedNode()) {
+      context.cluster.startNode(1);
+
+      context.waitUntilReady(0);
+      assertFactsAreRepaired(context);
+    }
+  }
+
+  /** The history is not checked, because the recovery interrupts its subscription. */
+  @Test
+  void trustedDiskEndsTheWaitForAnAddedNode() {
+    TestCluster context = restartBesideAStoppedNode();
+    context.cluster.crashNode(0);
+    context.cluster.startWithRecoveryFlag(0, Set.of());
+
+    context.waitUntilReady(0);
+    assertFactsAreRepaired(context);
+  }
+
+  private static TestCluster restartBesideAStoppedNode() {
+    TestCluster context = startSingleNode(1);
+    context.cluster.crashNode(1);
+    addNodes(context, 1);
+    context.runFor(1_000);
+    context.cluster.crashNode(0);
+    context.cluster.startNode(0);
+    context.runFor(20_000);
+    assertReadIsRefused(context);
+    assertThat(context.getStatus(0).getRoot().getRecoveryDetail())
+        .contains("waiting for the layouts of nodes [1]");
+    return context;
+  }
+
+  private static void assertReadIsRefused(TestCluster context) {
+    var response =
+        context
+            .cluster
+            .getNode(0)
+            .getApi()
+            .getEvidence(GetRequest.newBuilder().addKeys("rate").build());
+    context.runFor(5_000);
+    assertThat(response).isCompletedExceptionally();
   }
 
   @SeededTest
