@@ -25,4 +25,7 @@ public interface EventLoop extends Executor {
 
   /** Returns the node's monotonic time. */
   long getNanoTime();
+
+  /** Returns the milliseconds since 1970 by the node's clock, which may be wrong or step back. */
+  long getWallClockMillis();
 }

@@ -41,6 +41,11 @@ public final class TermLoop implements EventLoop {
     return loop.getNanoTime();
   }
 
+  @Override
+  public long getWallClockMillis() {
+    return loop.getWallClockMillis();
+  }
+
   private void runUnlessStopped(Runnable task) {
     if (!isStopped) {
       task.run();

@@ -44,6 +44,11 @@ class RequestQueueTest {
       return MILLISECONDS.toNanos(nowMillis);
     }
 
+    @Override
+    public long getWallClockMillis() {
+      return nowMillis;
+    }
+
     void runTasks() {
       for (int count = tasks.size(); count > 0; count--) {
         tasks.remove().run();

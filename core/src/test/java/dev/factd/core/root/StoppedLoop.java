@@ -18,4 +18,9 @@ public final class StoppedLoop implements EventLoop {
   public long getNanoTime() {
     return timeNanos;
   }
+
+  @Override
+  public long getWallClockMillis() {
+    return timeNanos / 1_000_000;
+  }
 }

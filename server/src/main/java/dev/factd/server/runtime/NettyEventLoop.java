@@ -46,4 +46,9 @@ public class NettyEventLoop implements EventLoop {
   public final long getNanoTime() {
     return System.nanoTime();
   }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
 }

@@ -61,6 +61,11 @@ final class ShardLoop implements EventLoop {
     return System.nanoTime();
   }
 
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
   private void queueSlice() {
     if (!isSliceQueued.get() && isSliceQueued.compareAndSet(false, true)) {
       threads.getThread(assignment.getThreadIndex()).execute(slice);

@@ -10,12 +10,16 @@ import java.util.List;
 
 /** One run of a node, from its start to its crash: a monotonic clock and interleaved loops. */
 public final class SimulatedProcess {
+  /** What a wall clock without skew shows when the simulation starts. */
+  public static final long START_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
+
   private final Scheduler scheduler;
   private final String name;
   private final List<Loop> loops = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
   private final double clockRate;
   private long clockOffsetNanos;
+  private long wallClockSkewMillis;
   private long disturbedUntilNanos = -1;
   private double stepPauseProbability;
   private boolean isRunning = true;
@@ -52,6 +56,10 @@ public final class SimulatedProcess {
   public void advanceClock(long durationNanos) {
     clockOffsetNanos += durationNanos;
     disturbedUntilNanos = Math.max(disturbedUntilNanos, scheduler.getTimeNanos());
+  }
+
+  public void setWallClockSkewMillis(long skewMillis) {
+    wallClockSkewMillis = skewMillis;
   }
 
   /** Sets the probability that a loop pauses after a task. */
@@ -131,6 +139,11 @@ public final class SimulatedProcess {
     @Override
     public long getNanoTime() {
       return SimulatedProcess.this.getNanoTime();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return START_WALL_CLOCK_MILLIS + scheduler.getTimeNanos() / MILLISECOND + wallClockSkewMillis;
     }
 
     /** Makes each later task occupy this loop for {@code durationNanos} more. */
