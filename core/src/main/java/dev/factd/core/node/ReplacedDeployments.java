@@ -26,7 +26,7 @@ final class ReplacedDeployments {
     for (long hash : collectFunctionHashes(query, evidence)) {
       RootRecord row = evidence.getVersion(hash) > revision ? evidence.getRecord(hash) : null;
       if (row != null
-          && (!query.getAreKeysUnknown() || FunctionHistory.mayHaveChangedAt(row, revision))) {
+          && (!query.getAreKeysUnknown() || FunctionHistory.mayHaveBeenSetAt(row, revision))) {
         throw new RequestException(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
             ("function '%s' was set to version %s at revision %s, which replaced its deployment at"

@@ -75,7 +75,8 @@ final class EvidenceRows {
     }
     records[KeyHash.getKind(hash)].put(hash, encoded);
     long stored = record.version() * 2 + (isTombstone ? 1 : 0);
-    long previous = versions[KeyHash.getKind(hash)].put(hash, stored);
+    // A function whose first version was only repeated has a row without a version.
+    long previous = stored == 0 ? 0 : versions[KeyHash.getKind(hash)].put(hash, stored);
     tombstoneCounts[KeyHash.getKind(hash)] += (int) ((stored & 1) - (previous & 1));
     if (isTombstone) {
       tombstones.enqueue(record.version());

@@ -1,19 +1,18 @@
 package dev.factd.core.root;
 
 import com.google.common.base.Splitter;
-import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.wire.FunctionRow;
+import dev.factd.core.wire.VersionChange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The value of a function's row: its version, then its recent earlier versions, newest first, each
- * with the revision that set it. An example is {@code 3 2@166 1@0}.
- */
+/** Reads and extends the recent versions in a function's row. */
 public final class FunctionHistory {
   private static final int MAX_EARLIER_COUNT = 32;
-
-  private record Entry(int version, long revision) {}
+  private static final int MAX_REPEAT_COUNT = 256;
+  private static final FunctionRow INITIAL_ROW =
+      FunctionRow.newBuilder().addChanges(VersionChange.newBuilder().setVersion(1)).build();
 
   private FunctionHistory() {}
 
@@ -21,48 +20,66 @@ public final class FunctionHistory {
    * Returns the version that workers had to announce at {@code revision}, or 0 if it is unknown.
    */
   public static int getVersionAt(@Nullable RootRecord row, long revision) {
-    return parseEntries(row)
-        .filter(entry -> entry.revision() <= revision)
-        .mapToInt(Entry::version)
+    return decodeRow(row).getChangesList().stream()
+        .filter(change -> change.getRevision() <= revision)
+        .mapToInt(VersionChange::getVersion)
         .findFirst()
         .orElse(0);
   }
 
   /**
-   * Whether a write that reported {@code revision} may have changed the function's version. An
-   * overwritten write reports the index before its entry. True if the history ends after {@code
-   * revision}.
+   * Whether the write of {@code revision} may have set the function's version, changed or not. True
+   * if the history ends after {@code revision}.
    */
-  public static boolean mayHaveChangedAt(RootRecord row, long revision) {
-    return getVersionAt(row, revision) == 0
-        || countChangesAt(row, revision) > 0
-        || countChangesAt(row, revision + 1) > 1;
+  public static boolean mayHaveBeenSetAt(RootRecord row, long revision) {
+    FunctionRow history = decodeRow(row);
+    List<Long> repeats = history.getRepeatRevisionsList();
+    return history.getChangesList().getLast().getRevision() > revision
+        || history.getChangesList().stream().anyMatch(change -> change.getRevision() == revision)
+        || (repeats.size() == MAX_REPEAT_COUNT && repeats.getLast() > revision)
+        || repeats.contains(revision);
   }
 
-  private static long countChangesAt(RootRecord row, long revision) {
-    return parseEntries(row).filter(entry -> entry.revision() == revision).count();
+  static FunctionRow.Builder addChange(FunctionRow row, int version, long revision) {
+    return row.toBuilder()
+        .clearChanges()
+        .addChanges(VersionChange.newBuilder().setVersion(version).setRevision(revision))
+        .addAllChanges(row.getChangesList().stream().limit(MAX_EARLIER_COUNT).toList());
   }
 
-  /** Returns the value of the row that replaces {@code previous}. */
-  static ByteString encodeChange(@Nullable RootRecord previous, int version) {
-    return ByteString.copyFromUtf8(
-        parseEntries(previous)
-            .limit(MAX_EARLIER_COUNT)
-            .map(entry -> entry.version() + "@" + entry.revision())
-            .collect(Collectors.joining(" ", version + " ", "")));
+  static FunctionRow.Builder addRepeat(FunctionRow row, long revision) {
+    return row.toBuilder()
+        .clearRepeatRevisions()
+        .addRepeatRevisions(revision)
+        .addAllRepeatRevisions(
+            row.getRepeatRevisionsList().stream().limit(MAX_REPEAT_COUNT - 1).toList());
   }
 
-  private static Stream<Entry> parseEntries(@Nullable RootRecord row) {
+  static FunctionRow decodeRow(@Nullable RootRecord row) {
     if (row == null) {
-      return Stream.of(new Entry(1, 0));
+      return INITIAL_ROW;
     }
-    return Splitter.on(' ')
-        .splitToStream(row.value().toStringUtf8())
-        .map(Splitter.on('@')::splitToList)
-        .map(
-            fields ->
-                new Entry(
-                    Integer.parseInt(fields.getFirst()),
-                    fields.size() == 1 ? row.version() : Long.parseLong(fields.getLast())));
+    if (Character.isDigit(row.value().byteAt(0))) {
+      return parseText(row);
+    }
+    try {
+      return FunctionRow.parseFrom(row.value());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException(
+          "invalid row of function " + row.key().toStringUtf8(), exception);
+    }
+  }
+
+  /** Formats 1 to 3 store the changes as text, such as {@code 3 2@166 1@0}. */
+  private static FunctionRow parseText(RootRecord row) {
+    FunctionRow.Builder history = FunctionRow.newBuilder();
+    for (String change : Splitter.on(' ').split(row.value().toStringUtf8())) {
+      List<String> fields = Splitter.on('@').splitToList(change);
+      history
+          .addChangesBuilder()
+          .setVersion(Integer.parseInt(fields.getFirst()))
+          .setRevision(fields.size() == 1 ? row.version() : Long.parseLong(fields.getLast()));
+    }
+    return history.build();
   }
 }

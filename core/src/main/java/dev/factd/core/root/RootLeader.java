@@ -85,10 +85,31 @@ final class RootLeader {
     sequencer.onWriteApplied(request);
   }
 
+  /**
+   * A deployment gets a revision of its own. A wait names only a revision, and fails if that is a
+   * deployment which was replaced.
+   */
   private void addWrites(List<LoggedWrite> writes) {
-    unsentGroups.add(writes);
+    int startIndex = 0;
+    for (int index = 0; index < writes.size(); index++) {
+      if (index == writes.size() - 1
+          || isDeployment(writes.get(index))
+          || isDeployment(writes.get(index + 1))) {
+        unsentGroups.add(writes.subList(startIndex, index + 1));
+        startIndex = index + 1;
+      }
+    }
     unsentBytes += countBytes(writes);
     queueFlush();
+  }
+
+  private static boolean isDeployment(LoggedWrite write) {
+    for (Change change : write.getRequest().getChangesList()) {
+      if (change.hasSetFunctionVersion()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static long countBytes(List<LoggedWrite> writes) {
@@ -126,16 +147,22 @@ final class RootLeader {
             .setStableRevision(table.getRevision());
     long entryBytes = 0;
     while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
+      boolean isDeployment = isDeployment(unsentGroups.element().getFirst());
+      if (isDeployment && entry.getWritesCount() > 0) {
+        break;
+      }
       List<LoggedWrite> writes = unsentGroups.remove();
       entry.addAllWrites(writes);
       entryBytes += countBytes(writes);
+      if (isDeployment) {
+        break;
+      }
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
     if (mayOverwriteVersion(entry.getWritesList())) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
-      // that reported it could replace that value unread, by compare-and-set, or wait for the
-      // last write's function version in place of its own.
+      // that reported it could replace that value unread, by compare-and-set.
       appendEntry(RESERVATION);
       entry.setFollowsReservedIndex(true);
     }
@@ -150,7 +177,7 @@ final class RootLeader {
     LongOpenHashSet hashes = new LongOpenHashSet();
     for (LoggedWrite write : writes) {
       for (Change change : write.getRequest().getChangesList()) {
-        if ((change.hasPut() || change.hasDeleteEvidence() || change.hasSetFunctionVersion())
+        if ((change.hasPut() || change.hasDeleteEvidence())
             && !hashes.add(Changes.getHash(change))) {
           return true;
         }

@@ -11,7 +11,7 @@ import dev.factd.core.table.KeyHash;
  * @param version the revision that last made the key's dependents stale
  * @param valueVersion the revision that last changed {@code value} or {@code isDeleted}; 0 for a
  *     fact that was only invalidated
- * @param value an evidence value, a fact's encoded Definition, or a function's version as text
+ * @param value an evidence value, a fact's encoded Definition, or a function's encoded FunctionRow
  * @param writtenRevision the revision that last wrote the key; it exceeds {@code version} after an
  *     unconditional put of the same value
  * @param deletedRevision for a redefined fact, the last delete before the redefinition, or 0

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.FunctionRow;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -334,10 +335,18 @@ final class RootState {
                   previous.deletedRevision());
       case SET_FUNCTION_VERSION -> {
         int version = change.getSetFunctionVersion().getVersion();
-        ByteString text = FunctionHistory.encodeChange(previous, version);
-        yield version == EvidenceTable.getFunctionVersion(previous)
-            ? null
-            : new RootRecord(key, revision, revision, false, text);
+        FunctionRow row = FunctionHistory.decodeRow(previous);
+        if (version != EvidenceTable.getFunctionVersion(previous)) {
+          ByteString value =
+              FunctionHistory.addChange(row, version, revision).build().toByteString();
+          yield new RootRecord(key, revision, revision, false, value);
+        }
+        if (isBeforeFormatThree) {
+          yield null;
+        }
+        long kept = previous == null ? 0 : previous.version();
+        ByteString value = FunctionHistory.addRepeat(row, revision).build().toByteString();
+        yield new RootRecord(key, kept, kept, false, value, revision, 0);
       }
       case SET_HOLD_POLICY -> {
         HoldPolicy policy = change.getSetHoldPolicy();

@@ -64,7 +64,7 @@ final class InspectionChecker {
         request.getKeysCount() > 0
             ? request.getKeysList().stream().map(Key::of)
             : history.writes.values().stream()
-                .filter(write -> mayShareEntry(write, request.getRevision()))
+                .filter(write -> mayHaveRevision(write, request.getRevision()))
                 .flatMap(write -> write.request.getChangesList().stream())
                 .map(Key::ofChange)
                 .filter(Objects::nonNull);
@@ -75,7 +75,7 @@ final class InspectionChecker {
         () -> request + " failed, although no later write set a version of " + functions);
   }
 
-  /** Also counts a write without a response, and one that its own entry has overwritten. */
+  /** Also counts a write without a response. */
   private boolean mayReplaceVersion(History.Write write, List<Key> functions, long revision) {
     return (write.response == null || Revisions.getEntryRevision(write.response) > revision)
         && write.request.getChangesList().stream()
@@ -87,12 +87,9 @@ final class InspectionChecker {
                             != log.getFunctionVersion(target.getFunction(), revision));
   }
 
-  /** An overwritten write reports the index before its entry. */
-  private static boolean mayShareEntry(History.Write write, long revision) {
-    return write.response == null
-        || Revisions.getEntryRevision(write.response) == revision
-        || write.response.getRevision() == revision
-        || write.response.getRevision() == revision + 1;
+  /** A deployment shares its revision with no other write. */
+  private static boolean mayHaveRevision(History.Write write, long revision) {
+    return write.response == null || write.response.getRevision() == revision;
   }
 
   /** Fails if another version of {@code function} was acknowledged before the wait began. */

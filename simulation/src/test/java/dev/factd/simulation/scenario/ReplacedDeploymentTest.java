@@ -13,6 +13,8 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.client.Writer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -76,17 +78,37 @@ class ReplacedDeploymentTest {
   }
 
   @Test
-  void waitFailsIfOneEntryHasTheDeploymentAndItsRollback() {
+  void waitFailsIfTheDeploymentAndItsRollbackArriveTogether() {
     try (TestCluster context = startWithValidQuote()) {
-      // The writes after the first wait for its entry, and share the next one.
+      // The writes after the first wait for its entry.
       var _ = startDeployment(context, 1);
       context.runFor(1);
       var deployment = startDeployment(context, 2);
       WriteResponse rollback = context.waitFor(startDeployment(context, 1));
-      assertThat(context.waitFor(deployment).getIsOverwritten()).isTrue();
+      long deploymentRevision = context.waitFor(deployment).getRevision();
+      assertThat(deploymentRevision).isLessThan(rollback.getRevision());
 
-      assertReplaced(() -> waitForRepairs(context, deployment.join().getRevision(), 5_000), 1);
+      assertReplaced(() -> waitForRepairs(context, deploymentRevision, 5_000), 1);
       assertThat(waitForRepairs(context, rollback.getRevision(), 5_000).getIsDone()).isTrue();
+    }
+  }
+
+  @Test
+  void waitForAPutSucceedsAlthoughAConcurrentDeploymentIsReplaced() {
+    try (TestCluster context = startWithValidQuote()) {
+      var _ = context.getApi(0).write(context.createWrite(Writer.createPut("unread", 1)));
+      context.runFor(1);
+      var earlierPut = context.getApi(0).write(context.createWrite(Writer.createPut("rate", 2)));
+      var deployment = startDeployment(context, 2);
+      var laterPut = context.getApi(0).write(context.createWrite(Writer.createPut("unread", 2)));
+      context.waitFor(CompletableFuture.allOf(earlierPut, deployment, laterPut));
+
+      deployVersion(context, 1);
+
+      for (var put : List.of(earlierPut, laterPut)) {
+        assertThat(waitForRepairs(context, put.join().getRevision(), 5_000).getIsDone()).isTrue();
+      }
+      assertReplaced(() -> waitForRepairs(context, deployment.join().getRevision(), 5_000), 1);
     }
   }
 
@@ -96,17 +118,39 @@ class ReplacedDeploymentTest {
       long putRevision = context.putEvidence("rate", 2).getRevision();
       long deploymentRevision = deployVersion(context, 2);
       deployVersion(context, 1);
-      // The node then starts from a snapshot that follows these revisions.
-      for (int index = 0; index < 200; index++) {
-        context.putEvidence("unread", index);
-      }
-      context.cluster.crashNode(WAITING_NODE);
-      context.cluster.startNode(WAITING_NODE);
-      context.waitUntilReady(WAITING_NODE);
+      discardKeysOfRevisions(context);
 
       assertReplaced(() -> waitForRepairs(context, deploymentRevision, 5_000), 1);
       assertThat(waitForRepairs(context, putRevision, 5_000).getIsDone()).isTrue();
     }
+  }
+
+  /** Version 1 is repeated before the function has a row. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nodeWithoutTheKeysOfARevisionFailsTheWaitForARepeatedDeployment(int version) {
+    try (TestCluster context = startWithValidQuote()) {
+      deployVersion(context, version);
+      long putRevision = context.putEvidence("rate", 2).getRevision();
+      long repeatedRevision = deployVersion(context, version);
+      context.functionVersions.put(FUNCTION, 3);
+      context.startWorker();
+      deployVersion(context, 3);
+      discardKeysOfRevisions(context);
+
+      assertReplaced(() -> waitForRepairs(context, repeatedRevision, 5_000), 3);
+      assertThat(waitForRepairs(context, putRevision, 5_000).getIsDone()).isTrue();
+    }
+  }
+
+  /** Restarts the waiting node from a snapshot that follows the revisions so far. */
+  private static void discardKeysOfRevisions(TestCluster context) {
+    for (int index = 0; index < 200; index++) {
+      context.putEvidence("unread", index);
+    }
+    context.cluster.crashNode(WAITING_NODE);
+    context.cluster.startNode(WAITING_NODE);
+    context.waitUntilReady(WAITING_NODE);
   }
 
   private static TestCluster startWithValidQuote() {
