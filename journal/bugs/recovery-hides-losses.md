@@ -28,7 +28,9 @@ subscription has no id.
 **Cost.** Every subscriber scans again, also after a recovery that has lost nothing. The simulation's oracle sees no notices between a
 recovery and its resynchronization, so it requires the refusal, a commit of each fact, and the notices of later writes.
 
-**Open.** In one seed with three recoveries in a row, one shard ended a consumer's stream with `NOT_FOUND` while the others required a
-resynchronization. The consumer stops in both cases. The cause is unknown.
+**A split during the recovery.** The new shard answered consumers with `NOT_FOUND`, and would have accepted a subscribe that the other shards
+refused. Its second import merged the recovered parent's subscription changes into those of the first, so the name still counted as changed since
+the epoch. An import now replaces them. The same error also looked like a wrong VALID in one seed: it ended the phase before the oracle had read
+which writes survived, and a `finally` block then checked the lookups against none.
 
-**Tests.** `VersionShiftTest`, `RecoveryEpochTest`, `RecoveryTest`, and every seed that ends with a recovery.
+**Tests.** `VersionShiftTest`, `SplitExportTest`, `RecoveryEpochTest`, `RecoveryTest`, and every seed that ends with a recovery.

@@ -35,6 +35,7 @@ final class RecoveryLoad {
   private int writeCount;
   private int lostWriteCount;
   private boolean isReading;
+  private boolean areSurvivingWritesKnown;
   private WriteRequest lastRequest = WriteRequest.getDefaultInstance();
 
   RecoveryLoad(
@@ -75,6 +76,23 @@ final class RecoveryLoad {
 
   void checkRecoveredEvidence() {
     lostWriteCount = checker.checkRecoveredEvidence(fetchEvidence());
+    areSurvivingWritesKnown = true;
+  }
+
+  /**
+   * Runs {@code phase}, and then the oracle. A violation of safety is reported in place of a stall,
+   * unless the oracle cannot compute the expected values yet.
+   */
+  void runAndCheckHistory(Runnable phase) {
+    try {
+      phase.run();
+    } catch (Invariant.Stall stall) {
+      if (areSurvivingWritesKnown) {
+        checker.checkHistory();
+      }
+      throw stall;
+    }
+    checker.checkHistory();
   }
 
   /** Returns the number of acknowledged writes that the cluster lacked at the last check. */
@@ -88,6 +106,7 @@ final class RecoveryLoad {
     // No message outlasts this, as none outlasts its connection.
     scheduler.runFor(500 * MILLISECOND);
     checker.recordCrash();
+    areSurvivingWritesKnown = false;
   }
 
   private GetResponse fetchEvidence() {

@@ -86,17 +86,15 @@ final class RecoveryPhase {
     loseWrites();
     OptionalInt wipedShard =
         isForced && scheduler.drawBoolean(0.25) ? OptionalInt.of(wipeShard()) : OptionalInt.empty();
-    try {
-      recoverGroups();
-      if (wipedShard.isPresent()) {
-        waitForLostShard(wipedShard.getAsInt());
-        acceptLoss();
-      }
-      convergeDespiteLostShards();
-    } finally {
-      // A violation of safety is reported in place of a stall.
-      checker.checkHistory();
-    }
+    load.runAndCheckHistory(
+        () -> {
+          recoverGroups();
+          if (wipedShard.isPresent()) {
+            waitForLostShard(wipedShard.getAsInt());
+            acceptLoss();
+          }
+          convergeDespiteLostShards();
+        });
   }
 
   private void recoverGroups() {

@@ -71,22 +71,21 @@ final class RestorePhase {
     drawRecoveryAndSplit();
     load.sendWritesFor(scheduler.drawLogUniform(20 * MILLISECOND, SECOND));
     restoreBackup(backup);
-    try {
-      load.startLookups();
-      checkRetryIsRefused(load.getLastRequest());
-      load.checkRecoveredEvidence();
-      new Resynchronization(transport, convergence, workload).run();
-      load.sendWritesFor(scheduler.drawBoolean(0.5) ? 0 : SECOND);
-      load.stopLookups();
-      convergence.waitForCalls();
-      convergence.waitUntilReady();
-      convergence.waitForPlacement();
-      // Neither a restored commit nor one before the new subscription has a notice.
-      convergence.waitForState(checker.getExpectedState(), List::of);
-    } finally {
-      // A violation of safety is reported in place of a stall.
-      checker.checkHistory();
-    }
+    load.runAndCheckHistory(this::convergeAfterRestore);
+  }
+
+  private void convergeAfterRestore() {
+    load.startLookups();
+    checkRetryIsRefused(load.getLastRequest());
+    load.checkRecoveredEvidence();
+    new Resynchronization(transport, convergence, workload).run();
+    load.sendWritesFor(scheduler.drawBoolean(0.5) ? 0 : SECOND);
+    load.stopLookups();
+    convergence.waitForCalls();
+    convergence.waitUntilReady();
+    convergence.waitForPlacement();
+    // Neither a restored commit nor one before the new subscription has a notice.
+    convergence.waitForState(checker.getExpectedState(), List::of);
   }
 
   private void drawRecoveryAndSplit() {

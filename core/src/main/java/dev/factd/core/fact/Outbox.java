@@ -219,6 +219,7 @@ public final class Outbox {
 
   void replaceSubscriptions(byte[] encoding) {
     List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
+    unsynchronizedNames.clear();
     try {
       readSubscriptions(new DataInputStream(new ByteArrayInputStream(encoding)));
     } catch (IOException e) {

@@ -58,8 +58,9 @@ public final class SubscriptionChanges {
     }
   }
 
+  /** Replaces all changes. */
   void readFrom(DataInputStream input) throws IOException {
-    evictedThrough = input.readLong();
+    evictThrough(input.readLong());
     for (int count = input.readInt(); count > 0; count--) {
       lastIds.put(input.readUTF(), input.readLong());
     }

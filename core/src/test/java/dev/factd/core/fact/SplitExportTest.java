@@ -64,6 +64,33 @@ class SplitExportTest {
   }
 
   @Test
+  void importFromARecoveredParentInterruptsTheSubscriptionsOfAnEarlierAttempt() {
+    FactStore parent = createFrozenParent(NoticeBatch.getDefaultInstance());
+    FactStore child = createChildAfterEpoch();
+    importPart(parent, child, SplitExport.createFirstCursor(1, child, EPOCH));
+    assertThat(child.getOutbox().getSubscriptions()).containsKey("cache");
+    parent.startEpoch(EPOCH);
+
+    importParts(parent, child);
+
+    assertThat(child.getOutbox().needsResynchronization("cache")).isTrue();
+  }
+
+  @Test
+  void importKeepsNoInterruptedSubscriptionThatTheParentHasDeleted() {
+    FactStore parent = createFrozenParent(NoticeBatch.getDefaultInstance());
+    parent.startEpoch(EPOCH);
+    FactStore child = createChildAfterEpoch();
+    importPart(parent, child, SplitExport.createFirstCursor(1, child, EPOCH));
+    assertThat(child.getOutbox().getUnsynchronizedNames()).containsExactly("cache");
+    parent.getOutbox().unsubscribe("cache", 2);
+
+    importParts(parent, child);
+
+    assertThat(child.getOutbox().getUnsynchronizedNames()).isEmpty();
+  }
+
+  @Test
   void recoveredParentOfAPendingShardServesNoneOfItsKeys() {
     SplitState split = createShardAfterEpoch(0).getSplitState();
 
