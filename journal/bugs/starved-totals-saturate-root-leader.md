@@ -9,7 +9,17 @@ Most thread dumps showed the root leader's node loop, which also serves barriers
 | A shard admitted 256 closures before it counted their keys, and its limit ignored the number of shards: up to 3.4 million keys in 15 shards. | `HeldKeys` admits one closure at a time, within a share of 65,536 keys and of a million new keys a second. The largest closure is exempt, so that one wide fact blocks no other. |
 | The root leader added and removed every key of every report, five times a second or more. | Reports are sorted, and a merge applies only their difference. |
 
-**Measured.** An eighth of that workload on three nodes and four saturated cores of a shared machine, one run each:
+**Measured.** The whole workload on a quiet machine with 32 vCPUs, in three alternating runs:
+
+| | 0.5.0 | Fixed |
+| --- | --- | --- |
+| First storm over its floor | 4.01, 3.45, 3.31 | 1.27, 1.32, 1.31 |
+| Second storm | 3.84, 3.28, 3.15 | 1.11, 1.15, 1.15 |
+| Lookup p99 in ms | 6,259, 8,946, 6,939 | 39, 144, 53 |
+| Write p99 in ms | 20,005, 20,005, 19,759 | 56, 231, 110 |
+| Refused writes | 16.4%, 1.7%, 0.7% | None |
+
+An eighth of that workload on three nodes and four saturated cores of a shared machine, one run each:
 
 | Build | Storms over their floor | Write p99 | Slowest write | Lookup p99 |
 | --- | --- | --- | --- | --- |
